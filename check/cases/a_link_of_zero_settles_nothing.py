@@ -1,3 +1,4 @@
+# Verdict: holds (Y3)
 """`tuning.link_mbit = 0` is accepted, and then nothing settles.
 
 Promised (docs/reference.md, Settings): a mistake in the settings stops the replica with the key's name, and with 78.

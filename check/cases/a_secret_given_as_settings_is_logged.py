@@ -1,3 +1,4 @@
+# Verdict: holds (Y5)
 """A secret is written to the log if its file is named in place of the one beside it.
 
 Promised (docs/reference.md, Settings): "No secret is logged."

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A CSV file whose id holds an accent is paid under a --message-id. It is saved as Windows-1250, for the Macintosh,
 for MS-DOS or with decomposed accents, and each copy is paid again.
 

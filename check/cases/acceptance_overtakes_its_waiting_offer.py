@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member makes an offer between its own accounts, and accepts it in the same batch. The offer has to wait: once it is
 mistimed, and once it lies behind a return that is held back. No replica fails.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """As refused_acceptance_pays_after_a_failover.py, on a ledger whose floor has risen. Each acceptance is sent once.
 
 VERDICT_TOO_OLD is final, and says that any outcome is past retention (operation.proto, P25). A gateway that has sent a

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.008's offer is accepted. The message is exported again with a new UETR, and sent with --settle.
 
 Promised (P188): a row that has changed its id is not paid again. The exemption is for a message's next *offer*.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pain.001.001.02 names its accounts as that version must, by `PrtryAcct/Id` or `BBAN`, beside their BICs.
 
 Promised (docs/files.md, N30, N32, N33): a message may be of any version, a listed number is that account, and

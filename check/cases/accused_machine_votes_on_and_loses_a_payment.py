@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A machine is restored with its memory, and meets three peers that have rebooted. The uptime of one gives it away.
 
 Promised (docs/known-issues.md): a restore goes unnoticed only "while no peer in touch can tell".

@@ -1,3 +1,4 @@
+# Verdict: holds (A7)
 """The admin port keeps a connection open that has shown a key of the operator's, after that key is revoked.
 
 Promised (SECURITY.md): "Five seconds after a replica learns of the revocation, it closes every connection that has

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.008 gives each payment a TxId and a UETR. The payee's pacs.002 and pacs.004 name them by OrgnlTxId alone, as
 every version from before the UETR must.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """An offer of 5.00 is still open when the floor passes its block. Its payee's pacs.002 accepts 500.00 under that TxId.
 
 Promised (docs/files.md): "The file is refused if its original amount ... is not that payment's". What happens: the

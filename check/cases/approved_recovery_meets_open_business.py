@@ -1,3 +1,4 @@
+# Verdict: holds (P80 P84 P152)
 """Under the default policy, four disks are lost that alone held an acceptance, a return, a funding and a close.
 
 After an approved recovery all that was kept must stand, and all that was lost must take effect once when it is sent

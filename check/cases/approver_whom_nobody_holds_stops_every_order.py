@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """K77. An approver is registered with a public key that nobody holds, and the threshold is raised to need it.
 
 Promised (docs/signing.md): execution never leaves the operator without the approvers that the threshold needs.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One device of an archive fails every sync of its directory of packs, while `archive --once` writes a pack.
 
 Promised (docs/archive.md): --once exits with 1 if "something failed". What happens: the pack was renamed before the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery gives up only empty blocks at the end of the archive's last pack. The site is lost again just afterwards.
 
 Promised (docs/archive.md): the archiver "may be killed at any time", and an archive is a backup. What happens: once the

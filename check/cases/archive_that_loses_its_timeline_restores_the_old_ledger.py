@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """After a recovery the bucket loses its one object under `timelines/`, while the archiver runs.
 
 Promised: a loss raises an alarm that freezes the floor, and an archive restores what it holds. What happens: the floor

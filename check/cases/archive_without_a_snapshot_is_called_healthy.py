@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The bucket loses the head of its only snapshot, while the archiver runs.
 
 Promised: a loss raises an alarm (P103), and `status` says degraded if the archiver is held up. What happens: there is

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator adds an archiver's key that `kestrel key new` has made, with an ordinary id, by naming its file.
 
 Promised (help): --archiver makes "a key for `kestrel archive`, which can do nothing else". What happens: with an

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator follows "Requiring signatures" in docs/signing.md, and puts the archiver's new key in place of the old.
 
 Promised (docs/archive.md): the archiver "rereads the profile and the key after any failure". What happens: only a

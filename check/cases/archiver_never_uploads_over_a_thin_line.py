@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The archiver has a backlog of one full pack, and its line to the bucket carries that in 40 s.
 
 Promised (docs/archive.md): "it may be killed at any time", and goes on where it was. What happens: the S3 library gives

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """By a slip, `kestrel archive --to` names the directory of a backup. The command fails.
 
 Promised (P5, P79): no command destroys a last copy, and an audit passes a sound backup.

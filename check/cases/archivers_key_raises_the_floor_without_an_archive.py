@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """K5. The holder of the archiver's key raises the floor, although nothing has been archived.
 
 Promised (docs/backup.md): the archiver raises it "never above what it has archived". What happens: the replicas take

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery gives up a backup's last blocks. A voter is then replaced, and the backup is audited and restored.
 
 Promised (docs/backup.md): with the profile from after the recovery, `audit` and `restore` warn, and "still exit with

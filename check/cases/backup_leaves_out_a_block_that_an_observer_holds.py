@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Every voter has lost one old block, which a running observer serves. The operator backs up with `--accept-missing`.
 
 Promised (docs/backup.md): it "asks each replica for the next block that it holds", and so "keeps all that the replicas

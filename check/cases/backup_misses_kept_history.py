@@ -1,3 +1,4 @@
+# Verdict: holds (L9)
 """A majority of the disks have lost their oldest blocks. The replica that keeps all history is down for a
 moment.
 

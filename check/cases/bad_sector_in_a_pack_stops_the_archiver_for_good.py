@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pack of an archive in one directory gets a bad sector, so reads of it give EIO. The replicas keep its blocks.
 
 Promised: the archiver "replaces a bad copy from a sound one, or from the cluster if the replicas still keep those

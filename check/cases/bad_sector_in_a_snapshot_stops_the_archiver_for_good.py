@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The newest snapshot of an archive in one directory gets a bad sector. Older ones and every block are sound.
 
 Promised: damage is replaced or raises an alarm (P103, P104). What happens: the archiver never starts again, and

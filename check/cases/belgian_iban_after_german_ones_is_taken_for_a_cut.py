@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A whole CSV file has the payee's IBAN last, and no last line break. A Belgian IBAN follows German ones.
 
 Promised (docs/files.md, N29): a sound file is read rightly. Release 0.2.0 pays it. What happens: the letters of DE and

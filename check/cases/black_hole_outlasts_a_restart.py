@@ -1,3 +1,4 @@
+# Verdict: holds (H13)
 """With three replicas down, nothing settles once a replica behind a narrow path-MTU black hole is restarted.
 
 What happens: frames of 600 bytes pass, and links work with segments of 536. But a dial uses that size only while

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """After a blackout one machine's clock starts at 1970, as one with a dead battery does. All seven are started.
 
 A wrong wall clock on up to three machines costs nothing while four agree (docs/guarantees.md), and after a blackout it

@@ -1,3 +1,4 @@
+# Verdict under rules 2: fails (found)
 """As blackout_with_one_broken_link_stalls_all_seven.py, but the other five come back on 0.2.0. It needs RULES=2.
 
 docs/guarantees.md allows a stall only if "no peer holds its last block". What happens: only callers of the roll relay

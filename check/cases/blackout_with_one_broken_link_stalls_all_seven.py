@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """After a blackout all seven start on sound disks, but the link between the last leader and one follower is broken.
 
 Only those two hold the leader's last block, which was never acknowledged. docs/guarantees.md allows a stall only if the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Two archivers share a bucket, so it holds the blocks twice. One of the packs below the floor decays.
 
 Promised: an alarm says that every copy has lost some blocks. What happens: it is raised for blocks that the other

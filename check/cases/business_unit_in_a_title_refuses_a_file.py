@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """Sound files that 0.2.0 reads are refused: a title that names a business unit is taken to name a currency or a scale,
 and a reference such as 123.45/AB after a whole amount for a split amount.
 

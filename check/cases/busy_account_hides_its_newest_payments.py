@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """Release 0.2.0 pays a payroll of 11,500 rows, and then a file of one row. That row's reference is corrected at once.
 
 Promised (docs/files.md): its payment is sought "in the latest entries" of the account, and only "some 10,000 later

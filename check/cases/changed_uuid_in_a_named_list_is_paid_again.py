@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A paid CSV file with a --message-id has UUIDs as ids. One is changed, the other row is kept, and it is sent again.
 
 Promised (docs/files.md): no row is sent "if the file keeps a row of that version, and an unpaid row equals a payment

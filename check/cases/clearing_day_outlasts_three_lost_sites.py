@@ -1,3 +1,4 @@
+# Verdict: holds (P171 P178 P188 P193)
 """A clearing day under the default policy, by the command line, while three sites are lost and replaced.
 
 Files are cut short by kills, and sent again through the new voters. Those must know every old payment, return and

@@ -1,3 +1,4 @@
+# Verdict: holds (core)
 """One voter rotates its key, which closes an epoch. All three then start on copies of their disks from before that.
 
 No replica can know, but the clients' profile holds the handover. What happens: they read an old balance there, and

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Five of seven are up. One's raw clock steps 0.8 s ahead, once. Ten seconds later another's jumps 3 s ahead.
 
 Promised (docs/guarantees.md): a faulty monotonic clock "is outvoted by the other replicas' clocks", and a jump stalls

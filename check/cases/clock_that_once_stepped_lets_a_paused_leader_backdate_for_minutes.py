@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One of three is down. The follower's raw clock steps 0.8 s ahead, once. Later the leader's machine is paused.
 
 Promised (docs/guarantees.md): a payment's date is at most 5 s behind. docs/runbooks.md: a paused machine

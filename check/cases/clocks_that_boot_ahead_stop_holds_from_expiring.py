@@ -1,3 +1,4 @@
+# Verdict: holds (L4)
 """The machines boot together with their clocks a year ahead, as when a common time source errs. Then they are right.
 
 Promised (docs/guarantees.md): a hold expires soon after its lifetime, whatever the wall clocks do. The operator

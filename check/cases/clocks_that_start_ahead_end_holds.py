@@ -1,3 +1,4 @@
+# Verdict: holds (L4)
 """All replicas start once with clocks that are a year ahead, and then again with right ones (L4).
 
 Promised (docs/guarantees.md): no wall clock ends a hold, and the date does not jump by over a day unless the operator

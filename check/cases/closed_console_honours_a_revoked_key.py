@@ -1,3 +1,4 @@
+# Verdict: holds (A4)
 """A replica that is closed shows its console's overview to a key of the operator's whose revocation was lost.
 
 Promised (docs/runbooks.md): a recovery "first closes every replica to all but `clearing/keys/operator.key`". And

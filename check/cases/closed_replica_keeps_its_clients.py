@@ -1,3 +1,4 @@
+# Verdict: holds (Y1)
 """A client stays for ever with a replica that is closed to members, although the others are open.
 
 Promised (ledger.proto, `Submit`): a gateway that cannot settle says so or falls silent, so that a client gets past it.

@@ -1,3 +1,4 @@
+# Verdict: holds (Y2)
 """Replicas that refuse every member say that members should be sent to them.
 
 Promised (docs/runbooks.md, Watching): `/readyz` says that "members should be sent here", and the alerts tell of a

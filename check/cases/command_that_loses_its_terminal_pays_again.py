@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The SSH session of a `kestrel transfer` drops while it waits. The user logs in again, and repeats the command.
 
 Promised (docs/integrating.md): there is a record "for each command that has not shown an outcome", so that "an equal

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A hold is made and expires above the floor. It is then confirmed under a new id, with a `since` that is retained.
 
 docs/payment-ids.md: an id with `since` is too old only if the history above `since` is not retained. But the command

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """0.2.0 pays the first rows of a file. This build is given a copy that lacks the first row, and answers conflict, with
 RJCT for a row that was paid. It advises sending the file as it was, but from then on refuses that, so the last row
 cannot be paid.

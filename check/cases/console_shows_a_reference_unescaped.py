@@ -1,3 +1,4 @@
+# Verdict: holds (A8)
 """The console passes on a payer's right-to-left override where it shows the whole receipt. Needs `node`.
 
 Promised (SECURITY.md): a payment's reference "is escaped for terminals, spreadsheets and the console".

@@ -1,3 +1,4 @@
+# Verdict: holds (M5)
 """The console passes on a payer's line and paragraph separators. Needs `node`.
 
 Promised (SECURITY.md): a payment's reference "is escaped for terminals, spreadsheets and the console".

@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """A standby's logbook passes its check, and its disk is slow to sync the new name. Meanwhile the active copy sends an
 equal command, which suspends a member, and the member is resumed.
 

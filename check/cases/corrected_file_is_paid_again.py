@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """K17. A file without ids is paid, corrected and sent again. Two customers also choose one MsgId.
 
 Promised (docs/files.md): a changed file is refused, and each customer's message is paid once.

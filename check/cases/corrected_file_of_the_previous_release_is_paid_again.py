@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """0.2.0 pays a file without ids. Its reference is corrected, and this build sends it under the same message id.
 
 Promised (P188): a file that is sent again pays nothing twice. 0.2.0 makes no claim. In the control this build pays.

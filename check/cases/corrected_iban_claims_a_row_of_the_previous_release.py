@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """0.2.0 pays a row with an id. This build sends it with a corrected IBAN at the same bank, and calls it settled. From
 then on it calls the row that was truly paid a conflict, used with another payee.
 

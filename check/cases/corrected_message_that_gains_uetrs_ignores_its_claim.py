@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pain.001 without UETRs is paid. Its amount is corrected, and it comes again under its MsgId, now with a UETR.
 
 Promised (docs/files.md, P188): a claim binds the message id to its rows, and a changed amount is a conflict. What

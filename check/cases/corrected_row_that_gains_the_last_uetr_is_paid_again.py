@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Of a paid pain.001, only the first row has a UETR. The second is corrected, gains one, and the message is sent again.
 
 Promised (docs/files.md, P188): after "any other change under the same message id" the command "sends no row". What

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A paid pain.001 is exported again under its MsgId, with a typo in its remittance text mended and a new UETR.
 
 Promised (docs/files.md, P188): of "a message with its own ids, changed in any way", "No row is sent if one that claimed

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A paid pain.001 whose EndToEndId is NOTPROVIDED is exported again under its MsgId, with a typo mended and a new UETR.
 
 Promised (docs/files.md, P188): of "a message with its own ids, changed in any way", "No row is sent if one that claimed

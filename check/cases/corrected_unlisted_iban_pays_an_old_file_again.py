@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """Release 0.2.0 pays a file without ids. Its IBAN, which the directory does not list, is then corrected.
 
 What happens: the row has another id, and the bank is paid twice. With --control this build sends both.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """All wall clocks gain on the true time, and pass a day's lead in small steps. Nothing restarts, and nobody confirms.
 
 Promised (docs/guarantees.md): the date jumps by over a day only once the operator has confirmed it, and "smaller steps

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery loses a revoked key, and a sound one gets its id. At a second, the operator names the first key's file.
 
 Promised (CHANGELOG.md): --cut "leaves out only the named keys' requests". What happens: only the id is taken from the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A dead leader's log ends in two payments of one key. The others finish the first, acknowledge it, and revoke the key.
 
 Their disks are lost, and the operator runs the command that `recover` prints.

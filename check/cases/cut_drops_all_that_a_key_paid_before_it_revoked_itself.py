@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member rotates its key: the old one pays, adds the new one, and revokes itself. The new one pays too.
 
 Promised (CHANGELOG.md): --cut "spares what a listed key paid before its revocation". What happens: the revoked key can

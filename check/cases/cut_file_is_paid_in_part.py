@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """K31. A payroll of two rows is cut short in the first amount, and is sent with neither --count nor --total.
 
 What happens: the rest looks like a whole file, and is paid with exit code 0. With --control the total is given.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A leaked key pays a stranger, who returns the payment. The operator then runs `recover --revoked --cut`.
 
 Promised (P171, P172, docs/runbooks.md): only a paid account returns, by no more than the payment, and a request "that

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The best log ends in a leaked key's payment, another member's payment that it funds, and a `floor raise --kept-in`.
 
 Promised (docs/backup.md, B15): that command deletes only blocks that the backup holds. Step 7 of the recovery has each

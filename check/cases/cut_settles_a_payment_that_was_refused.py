@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A leaked key empties an account, so the owner's next payment is refused. One follower logs both, and dies.
 
 The key is revoked, the other disks are lost, and the operator runs `recover --revoked --cut`.

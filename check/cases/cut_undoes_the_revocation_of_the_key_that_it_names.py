@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member's leaked key pays, and the member revokes it with that key, from its own machine. The log holds both.
 
 Promised (docs/known-issues.md): such a key pays after a recovery only "unless the operator names it". What happens:

@@ -1,3 +1,4 @@
+# Verdict: holds (clients)
 """The operator's daily key freezes accounts through a logbook. One command is refused, and a recovery loses them all.
 
 docs/integrating.md: "After a recovery or a restore, send the lost payments again by their names". P29: an error that is

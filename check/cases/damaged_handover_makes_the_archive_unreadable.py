@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One bit decays in the archive's record of a change of the voters. Every replica holds that handover too.
 
 Promised: a bad copy is replaced, from the cluster if need be, and a loss raises an alarm. What happens: every reader

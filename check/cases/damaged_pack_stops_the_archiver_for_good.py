@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One bit decays in a pack above the archive's newest snapshot, in its only copy. The archiver then restarts.
 
 Promised: it "may be killed at any time", and replaces a bad copy "from the cluster if the replicas still keep those

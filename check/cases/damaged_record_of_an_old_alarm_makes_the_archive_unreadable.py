@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """In a single bucket, the small record that resolved an old alarm decays. Every block and a snapshot are sound.
 
 Promised: an archive gives receipts and restores (P102), and damage is replaced or raises an alarm (P103, P104). What

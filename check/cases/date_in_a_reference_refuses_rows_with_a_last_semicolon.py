@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """An export ends each row with a semicolon. One row has a whole amount, and a reference that ends in a date.
 
 Promised (docs/files.md, N29): any usual delimiter and any order of columns are read rightly. Release 0.2.0 pays it.

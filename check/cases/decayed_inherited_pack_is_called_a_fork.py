@@ -1,3 +1,4 @@
+# Verdict: holds (operator)
 """A restored cluster's new archive is cut off within the inherited blocks, and its last pack decays.
 
 Promised (docs/archive.md): lost blocks that the replicas keep are fetched again. What happens: that pack's name has

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The cluster of one replica forks on an old disk, and the archive's last pack decays.
 
 Promised: a fork or a loss raises an alarm (docs/archive.md, P103). What happens: the archiver fetches the pack's

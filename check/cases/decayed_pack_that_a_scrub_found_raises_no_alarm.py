@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The archive is kept by `archive --once` and `archive scrub`, as docs/archive.md advises. A pack below the floor
 decays, and the scrub finds that.
 

@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """An export with commas writes 12,50 without quotation marks, and leaves the row's last cell out.
 
 What happens: the row has the bytes of 12.00 with the reference 50, and is paid so. The control has quotation marks.

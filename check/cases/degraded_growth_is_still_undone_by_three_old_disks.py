@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Five voters grow to seven, and release two whose disks hang until a power cut.
 
 `roster change` exits with 0 and the seven acknowledge payments. Only the status says that the growth can be undone.

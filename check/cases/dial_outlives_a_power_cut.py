@@ -1,3 +1,4 @@
+# Verdict: holds (E6)
 """The Rust client waits for up to 30 s on a handshake with a machine that has lost power and come back.
 
 What happens: a replica hangs, so its kernel takes each connection and nothing answers. The client gives each dial twice

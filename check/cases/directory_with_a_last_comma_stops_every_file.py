@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A directory has the manual's columns, and its export ends each row with a comma.
 
 Release 0.2.0 reads it. What happens: `may_be_shifted` (crates/sheet/src/lib.rs) takes the IBAN for a value that a comma

@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """After a recovery, a replica loses its log and both copies of its timeline before its slow disk has saved a snapshot.
 
 Promised (docs/runbooks.md): "A replica mends its own directory when it starts, from its peers if need be."

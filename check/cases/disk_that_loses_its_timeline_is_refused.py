@@ -1,3 +1,4 @@
+# Verdict: holds (Y7)
 """After a recovery, a replica whose log and both copies of its timeline are lost refuses its own snapshots.
 
 Promised (docs/guarantees.md): a disk "with synced data damaged or missing" costs only time. And (docs/runbooks.md):

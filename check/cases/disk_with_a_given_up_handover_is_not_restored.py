@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery from an old disk gives up a change of the voters. A disk of the given-up history is then restored.
 
 Promised (docs/roster.md): `restore` works "with any of the cluster's profiles", and docs/backup.md has it warn of a

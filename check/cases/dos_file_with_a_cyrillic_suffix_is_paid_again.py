@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file in cp866 has the id `12а`, whose letter is Cyrillic. It is paid, saved as UTF-8, and sent again.
 
 Promised (docs/files.md): "the same rows, however the file was saved" pay only those that are unpaid. What happens: the

@@ -1,3 +1,4 @@
+# Verdict: holds (Y4)
 """Without a majority, a replica that is told to stop answers none of the calls that it holds.
 
 Promised (docs/runbooks.md, A rolling restart): on SIGTERM a replica "answers what it holds, and exits. It gives that

@@ -1,3 +1,4 @@
+# Verdict: holds (Y8)
 """A batch that a stopping replica turns away settles all the same.
 
 Promised (ledger.proto, `BatchReply.problem`): "Why the batch was turned away. This attempt recorded nothing."

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member with a line of 1 Mbit/s pays batches of 1,000, each in about a second. Twice, the two replicas of seven
 that it is connected to hang for a while.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A CSV file with plain ids is paid, gains a row at its top, and is paid again. A row whose id has an accent is then
 added below, and the file is refused as changed.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Release 0.1.0 let its oldest blocks expire. The ledger is migrated and later restored, and one disk is replaced.
 
 docs/payment-ids.md: too old means that "the history that could hold the id is past retention", and no block of 0.1.0

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """XDG_STATE_HOME is set but empty. A transfer cannot show its outcome, and is repeated from another directory.
 
 Promised (docs/integrating.md): an equal command sends nothing. What happens: the record lies in the first directory,

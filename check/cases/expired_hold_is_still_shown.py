@@ -1,3 +1,4 @@
+# Verdict: holds (P53)
 """On a quiet ledger, a read with a token shows a hold as open long after its end. Clients read so by default.
 
 Promised (docs/guarantees.md): an idle leader orders a block when a hold is due.

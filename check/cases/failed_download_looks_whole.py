@@ -1,3 +1,4 @@
+# Verdict: holds (whole-answers)
 """A long statement over HTTP/1.1 is whole, and one that fails part way is an error with no `closing` row."""
 
 import http.client

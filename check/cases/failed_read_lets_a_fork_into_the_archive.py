@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The cluster of one replica forks on an old disk. Then one read of the archive's last pack fails.
 
 Promised: after a fork the archiver "stores nothing more", and the archive holds the acknowledged payments, so that one

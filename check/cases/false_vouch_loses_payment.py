@@ -1,3 +1,4 @@
+# Verdict: fails (old-disks)
 """An operator vouches for a disk that went back to an older copy.
 
 Promised (README.md): restarting a replica "even with an old or empty disk, may cost time, never a right answer".

@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """At noon UTC it is tomorrow in the far east. A program that says so can close that date, and so can the command.
 
 With --control the command closes it first.

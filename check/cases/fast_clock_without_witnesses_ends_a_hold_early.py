@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """The raw monotonic clock of a cluster's only replica gains in small steps. Its wall clock is right.
 
 Promised (docs/guarantees.md): "A hold never expires early." The same page excepts such a clock until it is found out.

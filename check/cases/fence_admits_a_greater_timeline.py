@@ -1,3 +1,4 @@
+# Verdict: holds (J1)
 """A batch that names another timeline is applied, if that timeline's name is greater than the cluster's.
 
 Promised (ledger.proto): "If the cluster has been recovered since, the batch is invalid."

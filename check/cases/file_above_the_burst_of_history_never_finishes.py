@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """A member pays a file that is larger than its burst of history. It runs the command again whenever the burst is full.
 
 Promised (the command): "Run the same command again". What happens: each run spends the burst on repeats of the rows

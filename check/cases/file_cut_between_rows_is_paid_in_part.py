@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """K31. A payroll of two rows is cut short after the first, and is sent with neither --count nor --total.
 
 What happens: the rest is a whole file, and is paid with exit code 0. With --control the count is given.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A file whose ids are hexadecimal, in groups of four, is cut within its last id. Then the whole file is sent.
 
 Promised (docs/files.md): a file counts as cut short if it ends "in only the start of an id ... like those above it".

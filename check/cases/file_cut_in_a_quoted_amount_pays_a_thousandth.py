@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file is cut short within the amount `"1,250.00"`, so that its quotation mark is never closed.
 
 Promised (docs/files.md, P187): a file that ends in a cut amount, or has a stray quotation mark, is refused. What

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file whose last column holds UUIDs is cut within its last one. It is sent, and then sent whole.
 
 Promised (docs/files.md, P188): a file counts as cut short if it ends "in only the start of an id ... like those above

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file whose last column is `id` is cut short within an id, and is sent. Then the whole file is sent.
 
 Promised (docs/files.md, P188): a file that is sent again pays nothing twice. The known issue says only that a cut file

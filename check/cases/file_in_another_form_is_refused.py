@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """Files are sent again in other forms, and new files are sent that merely look like earlier ones.
 
 Promised (P188): a file that is sent again pays nothing twice. Each new file must be paid.

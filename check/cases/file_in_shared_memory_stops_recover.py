@@ -1,3 +1,4 @@
+# Verdict: holds (G5)
 """Any user of the operator's machine can stop `status` and `recover` with an empty file in /dev/shm.
 
 Promised (journal/bugs/server/K5-wrong-setting-is-called-a-failing-disk.md): only a wrong setting is refused.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A small member that may send 20 transfers a second pays a file of 1,100 rows, for which its limit needs 35 s.
 
 Promised (CHANGELOG, the command): "a large file finishes under a rate limit", and "Run the same command again". What

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Some time after a recovery that lost nothing, a member sends two new files, and then sends each again.
 
 Promised (docs/files.md): "Sending the pacs.008 again reports how its offers have ended", and to rows that differ only

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """The real program of 0.2.0 pays files, wholly and in part. This build sends them again, as they were and changed.
 
 Promised (docs/files.md): a second run pays exactly the unpaid rows, whichever release made the first. One that could

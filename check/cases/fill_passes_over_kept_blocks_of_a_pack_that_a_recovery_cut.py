@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery keeps the first half of an archived pack, and the only disk that is left has lost its history.
 
 Promised (docs/archive.md): `archive fill` gives a replica the blocks that it lacks, and the archiver follows a

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Three voters grow to five and release one. The status says that it may be erased, and it is. All restart in turn.
 
 What happens: the cluster is degraded for good, and the status says that old disks could undo the growth, and to start

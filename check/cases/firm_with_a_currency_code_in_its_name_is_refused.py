@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """A file's title is the name of its firm, `SOS Plumbing Ltd`, and the command says `--currency EUR`.
 
 Promised (docs/files.md, N29): a file may have a title. Release 0.2.0 pays it. What happens: `other_currency`

@@ -1,3 +1,4 @@
+# Verdict: holds (full-disks)
 """Every disk fills before the next snapshot is due, with the default settings. The operator raises the floor.
 
 Required (docs/runbooks.md): every replica deletes the blocks below the floor, and members are let in again.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery keeps half of an archived pack. The operator then runs `floor raise --kept-in ARCHIVE` into that half.
 
 Promised (docs/backup.md): the command verifies that the archive holds every block below the new floor. What happens:

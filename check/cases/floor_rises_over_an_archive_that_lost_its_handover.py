@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """After a change of the voters, the bucket loses its object under `handovers/`, while the archiver runs.
 
 Promised: archives "hold the handovers, so `audit` and `restore` work with any of the cluster's profiles"

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """While the archiver runs, the bucket loses the small object under `cluster/`, which says whose archive it is.
 
 Promised (CHANGELOG.md): "the floor rises only over blocks that are stored and can be read", and health is reported only

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`kestrel feed --follow` meets an outage before its first entry, and exits.
 
 Promised (P21): a feed resumes with no gap and no repeat. What happens: it has printed no cursor, so the next run either

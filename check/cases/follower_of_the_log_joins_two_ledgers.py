@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator's program follows the log across a recovery, by calling `Client.log` from the next height.
 
 Promised (`Client.log`, K34): it raises `Recovered` if a recovery "may have replaced blocks that it gave, also in this

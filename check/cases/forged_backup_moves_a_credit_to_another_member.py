@@ -1,3 +1,4 @@
+# Verdict: holds (S5)
 """Whoever holds a backup can hide a payment from its payee, or show it to another member as received.
 
 Promised (docs/backup.md): an audit needs "no trust in whoever took the backup". Below the snapshot that it executes

@@ -1,3 +1,4 @@
+# Verdict: holds (F10)
 """Whoever holds a backup can change a block's elapsed time, with no key, and an audit calls the backup sound.
 
 Promised (check/promise-list.md, P79): an audit "fails one that is damaged, forged or has a gap".

@@ -1,3 +1,4 @@
+# Verdict: holds (old-disks)
 """A majority of the disks go back to older copies, which no replica can detect. A member's token can.
 
 Promised (docs/guarantees.md): a read with a checked token fails with `forked` if the ledger lacks that token's block.

@@ -1,3 +1,4 @@
+# Verdict: holds (H1)
 """With three replicas down, nothing large settles if one of the other four is behind a path-MTU black hole.
 
 What happens: the site's link drops large packets, and nobody is told. Heartbeats pass. A link that carries a batch or a

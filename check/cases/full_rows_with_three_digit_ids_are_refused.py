@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Sound files have whole amounts before ids or references of three digits, and no comma can have split an amount.
 
 In one every cell is quoted. In the other each row fills every column, and has its currency in place. Promised

@@ -1,3 +1,4 @@
+# Verdict: holds (P178)
 """A funding is run twice under one reference, and one of the runs is given a number.
 
 Promised (docs/offers.md): "Each command moves money only once for one account and reference".

@@ -1,3 +1,4 @@
+# Verdict: holds (guards)
 """A transfer of the operator's has a funding's id. The funding is paid once, and each repeat gets its own first answer.
 
 With --control the transfer has another id.

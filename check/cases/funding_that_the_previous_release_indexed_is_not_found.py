@@ -1,3 +1,4 @@
+# Verdict: holds (rules)
 """Release 0.2.0 issues money with a reference, and seals that part of its history. The cluster is then upgraded.
 
 docs/payment-ids.md: "An empty answer means that no such payment was final at the time of the read." The old index has

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A disk that has lost a file of its history is restored. Later, 0.2.0 proposes an overdraft, and no later block is
 lost.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One of two like rows is withheld, as its TxId was used before. The paid one is then exported under a new TxId.
 
 Promised (docs/files.md, P188): "No row is sent if one that claimed its id now has another". What happens: the withheld

@@ -1,3 +1,4 @@
+# Verdict: holds (Y6)
 """A replica that keeps everything is down for longer than its peers' retention, and never becomes whole again.
 
 Promised (docs/guarantees.md): killing a process costs only time. And (docs/backup.md): a retry past retention is told

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An order to issue money has a payment id and a `seq` of 0, so retiring its client would not withdraw it.
 
 docs/payment-ids.md: it is `invalid` without a number. The gateway must say so before it looks at the approvals.

@@ -1,3 +1,4 @@
+# Verdict: holds (restored-memory)
 """The hypervisor's generation counter changes, under a running replica and under a stopped one, while three are down.
 
 Promised (docs/guarantees.md): such a replica recovers as after a reboot, and needs nobody to restart it. A file stands

@@ -1,3 +1,4 @@
+# Verdict: holds (W13)
 """With no retention at all, the header at height 0 must not be "past retention".
 
 Promised (ledger.proto): `GetHeader` takes "a height that is final on any replica", and its proof is "absent at genesis,

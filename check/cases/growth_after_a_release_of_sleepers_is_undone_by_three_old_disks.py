@@ -1,3 +1,4 @@
+# Verdict: holds (guards)
 """Two of five voters are paused, and are replaced with `--release`. A second change grows the five to seven. After a
 power cut, three of the seven start on copies of their disks from before both. The released two then wake up.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Three sound voters grow to five. The operator's machine cannot dial the members' port of one old voter.
 
 Promised (docs/roster.md): the growth needs three voters that are ready and have synced a new block, and the command

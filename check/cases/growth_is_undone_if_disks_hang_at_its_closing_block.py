@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """Five voters grow to seven, and release two whose disks hang from the closing block on, until a power cut.
 
 `roster change` fails and the status is degraded, but the seven acknowledge payments.

@@ -1,3 +1,4 @@
+# Verdict: holds (guards)
 """Five voters grow to seven, and the same change releases two that were paused a moment before. The seven are healthy.
 After a power cut, three of them start on copies of their disks from before the growth, and the two on their own.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (guards)
 """Five voters grow to seven while two are paused, and the same change releases those. After a power cut, three of the
 seven start on copies of their disks from before the growth. The released two then wake up.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (S7)
 """The guide's way to call the API gives `curl` the member's key as an argument, which any user of the machine can read.
 
 Promised (SECURITY.md): "Only its owner's key takes funds out of an account", so the key must stay a secret.

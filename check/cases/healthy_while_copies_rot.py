@@ -1,3 +1,4 @@
+# Verdict: holds (L8)
 """`kestrel status` says healthy while copies of a block are gone, so three lost disks lose a payment's outcome.
 
 Promised (docs/guarantees.md): an outcome and its receipt survive "the loss of any three disks". "Three" counts the

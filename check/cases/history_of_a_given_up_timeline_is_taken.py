@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery is given up because the lost disks turn up, and the first timeline goes on. The third replica gets a new
 directory, into which the operator copies its old files of history.
 

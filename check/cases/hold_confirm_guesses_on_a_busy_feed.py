@@ -1,3 +1,4 @@
+# Verdict: holds (U6)
 """`kestrel hold confirm` guesses once its search of the feed gives up, and its exit code is then wrong.
 
 Promised (docs/guarantees.md, promise 4): a retry is told the first attempt's outcome, and another operation under the

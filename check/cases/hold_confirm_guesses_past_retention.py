@@ -1,3 +1,4 @@
+# Verdict: holds (U6)
 """`kestrel hold confirm` guesses once the hold that its number confirmed is past retention.
 
 Promised (docs/guarantees.md, promise 4): a retry is told the first attempt's outcome, and another operation under the

@@ -1,3 +1,4 @@
+# Verdict: holds (whole-answers)
 """`kestrel hold confirm` takes the reference of its own hold unless it is given one, and can be repeated."""
 
 from bank import Ledger, transfer

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An archiver with default settings writes to a bucket and a directory. The bucket stops answering.
 
 Promised (docs/archive.md): the archive is "a backup that is about ten seconds old", any one copy is enough, and the

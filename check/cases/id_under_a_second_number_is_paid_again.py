@@ -1,3 +1,5 @@
+# Verdict: holds (known)
+# Verdict under rules 2: fails (known)
 """A payment with an id and a number passes retention. It is sent again with that id, another number and no `since`.
 
 Promised (docs/payment-ids.md): an id is paid at most once, whichever process sends it.

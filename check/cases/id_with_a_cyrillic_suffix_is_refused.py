@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Invoice `12` has been paid. A later file pays the same firm another amount for `12а`, whose letter is Cyrillic.
 
 Promised (docs/files.md): an id is "any text that you never use for another payment". Release 0.2.0 pays it.

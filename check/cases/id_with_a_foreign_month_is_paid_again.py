@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A CSV file with a --message-id has the id `MAI-27`, and is sent again with `Mai 27`, a German spreadsheet's date.
 
 Promised (docs/files.md): an id is plain only "if no spreadsheet or encoding changes it", and beside the others

@@ -1,3 +1,4 @@
+# Verdict: holds (U4)
 """An open logbook pays nothing while one replica of three is down, although the ledger settles.
 
 Promised (README.md): the ledger serves while a minority of its replicas is down.

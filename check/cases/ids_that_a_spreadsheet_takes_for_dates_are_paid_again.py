@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A CSV file is paid, opened and saved, and sent again. Its ids are rewritten as a spreadsheet does: JAN-27 as Jan-27,
 2027.10 as 2027.1, a date in the local form, and a sixteenth digit as 0. (The script makes these changes itself.)
 

@@ -1,3 +1,5 @@
+# Verdict: holds (known)
+# Verdict under rules 2: holds (known)
 """The operator is told beforehand who sends ids without `since`, and a caller with no state can pay past retention.
 
 `status` must warn, and the metrics and `floor raise` must name the member.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Backups are taken with the founding profile, where nothing is kept between runs. The voters have changed.
 
 Promised (docs/backup.md): `--after` "reads nothing of the earlier backup but its `manifest`, so the other files can go

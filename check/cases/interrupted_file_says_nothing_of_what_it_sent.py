@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member presses Ctrl-C while `file send` waits for answers. The rows have been sent, and they settle.
 
 Promised (docs/integrating.md): "Ctrl-C after the sending ends a command as not yet known", which is exit code 5. What

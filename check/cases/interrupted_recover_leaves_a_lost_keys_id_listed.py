@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """As open_revokes_a_new_key_that_has_a_lost_keys_id.py, but `revocations` stays as a killed `recover` leaves it."""
 
 import runpy

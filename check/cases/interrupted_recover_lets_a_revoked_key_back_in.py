@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery loses a revocation that `revocations` lists. The command is interrupted while it waits for the replicas.
 
 Promised (docs/runbooks.md): "If there is then nothing to recover, go on with step 6", where `open` "first revokes any

@@ -1,3 +1,4 @@
+# Verdict: holds (Q9)
 """A member sends batches that hold no request. Each is refused, and so costs it nothing of its rate.
 
 Promised (docs/guarantees.md): a caller that floods a replica "uses up its own budget".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator types `withdraw` for `account issue`, is refused, and then proposes the issue under the same id.
 
 Promised: the note of a funding says whether it was decided before. What happens: both the proposal and its submission

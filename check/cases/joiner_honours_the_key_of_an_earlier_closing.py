@@ -1,3 +1,4 @@
+# Verdict: holds (F1)
 """A machine that joins a closed cluster honours the key that its own, older `closed-to-members` names.
 
 Promised (docs/runbooks.md): a recovery "closes every replica to all but `clearing/keys/operator.key`, or the key that

@@ -1,3 +1,4 @@
+# Verdict: holds (F3)
 """A machine that joins a closed cluster lets a revoked key pay, until the last report that it needs has come.
 
 Promised (docs/runbooks.md): "If the others are still closed to members, it closes itself too".

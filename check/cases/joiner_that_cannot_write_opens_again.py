@@ -1,3 +1,4 @@
+# Verdict: holds (F4)
 """A machine that joins a closed cluster, and cannot write `closed-to-members`, is open after a restart.
 
 Promised (docs/runbooks.md): "If the others are still closed to members, it closes itself too".

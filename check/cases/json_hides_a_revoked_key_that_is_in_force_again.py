@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An approver is revoked after the last backup. The operator's script restores and opens with --json.
 
 Promised (P22; docs/runbooks.md): --json means the same as the text, and `open` names a key that it cannot revoke.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Replicas of 0.2.0 lose a leaked key. The operator replaces it, and then names its file in a repeat of step 5.
 
 Promised (docs/runbooks.md): "A file names only that very key", and on 0.2.0 a replacement is spared if it is added

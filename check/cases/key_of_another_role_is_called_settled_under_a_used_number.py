@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator asks for a read key and an archiver's key under a number that has added a full key.
 
 Promised (docs/guarantees.md): another operation under a used number gets `conflict`. What happens: `member keys add`

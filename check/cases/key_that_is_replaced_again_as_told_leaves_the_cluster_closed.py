@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery loses the key that holds its order. The operator does as told, and replaces the older key with it again.
 
 Promised (`recover`, and docs/signing.md): "replace it again before you open". What happens: the replicas stay closed

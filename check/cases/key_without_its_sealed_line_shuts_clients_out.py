@@ -1,3 +1,4 @@
+# Verdict: holds (U5)
 """A replica starts with a tls.key that has lost its sealed line, and then only the Rust client can reach it.
 
 A tool that rewrites PEM files, such as `openssl pkey`, drops the line. The replica takes the file for one of an earlier

@@ -1,3 +1,4 @@
+# Verdict: holds (guards)
 """The operator allows bearer keys again while one follower is paused for a moment. A bearer key then pays, and sends
 the same again to that follower.
 

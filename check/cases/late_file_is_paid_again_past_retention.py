@@ -1,3 +1,5 @@
+# Verdict: holds (files)
+# Verdict under rules 2: holds (files)
 """K17. A file is paid with --late, and the same command is run again once that run is past retention.
 
 Promised (`kestrel file send --help`): "It is safe to run this again, from any machine."

@@ -1,3 +1,5 @@
+# Verdict: holds (files)
+# Verdict under rules 2: holds (files)
 """A CSV file with ids and no --message-id is paid with --late. Once that run is past retention, it is sent with --late
 again, with rows added below, and its first row is paid again.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A payee accepts one of two offers. Another of its desks then rejects both in a pacs.002, which is sent for the first
 time.
 

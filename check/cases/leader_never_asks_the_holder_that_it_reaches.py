@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Six machines reboot, and the last leader's link to one of them is broken. It does reach the seventh, which holds its
 last block and has not rebooted.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The leader's raw monotonic clock runs at half speed, with a few payments a second. All other clocks are right.
 
 Promised (docs/guarantees.md): a faulty monotonic clock "is outvoted by the other replicas' clocks", and a hold is late

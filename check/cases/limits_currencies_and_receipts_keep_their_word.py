@@ -1,3 +1,4 @@
+# Verdict: holds (P71 P144 P177 P190)
 """The rules about money that no random traffic reaches, each tried once under the default policy."""
 
 import json

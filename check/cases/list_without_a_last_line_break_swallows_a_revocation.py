@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`revocations` is saved without its last line break. docs/known-issues.md has the operator edit that file by hand.
 
 Promised (docs/runbooks.md): "the command line lists each key that it revokes", and `open` revokes those again after a

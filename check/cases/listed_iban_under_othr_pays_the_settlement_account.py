@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pain.001 gives its payee's IBAN in `Othr/Id`, beside the BIC. The directory lists that IBAN as account 202.
 
 Promised (docs/files.md, N32): a BIC's account stands only for customers who are not listed. What happens: the

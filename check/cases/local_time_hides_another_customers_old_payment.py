@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """0.2.0 pays one customer's message. Another customer of that bank then makes an equal one with the same MsgId, dated
 in local time with no offset, as is usual. This build calls it settled, and pays nothing.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (whole-answers)
 """A read of the log that runs through `kestrel recover` must fail.
 
 Its first pages hold blocks that the recovery gave up, and its later ones would hold the blocks that replaced them.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator's Python logbook sends a close with `ahead_of_utc`, which is refused. The same call is made again.
 
 Promised (`Logbook.submit`): calling it again is always safe, and a conflict means a different operation. What happens:

@@ -1,3 +1,4 @@
+# Verdict: holds (old-disks)
 """There are two ledgers, and a member that has the new profile reaches the old one.
 
 Promised (docs/timelines.md): a client never goes back to a timeline that its profile shows to have ended.

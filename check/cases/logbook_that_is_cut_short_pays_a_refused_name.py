@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """A logbook's name is refused, and the invoice is paid under an id of its own. A recovery loses both, and the file
 loses its last line, which is the refusal.
 

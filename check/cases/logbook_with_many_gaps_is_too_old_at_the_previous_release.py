@@ -1,3 +1,4 @@
+# Verdict: fails (rules)
 """A logbook with over 1,024 gaps pays at a replica of 0.2.0, as during an upgrade or after a rollback.
 
 P25: `too old` is said only below the floor. That replica ignores `below`, so the logbook sends a `since` of 0, and a

@@ -1,3 +1,4 @@
+# Verdict: holds (clients)
 """On a ledger whose oldest history is past retention, a recovery loses a logbook's names, of which half were refused.
 
 The member first sends the lost payments again, then the refused names, and then a new name. docs/integrating.md: "send

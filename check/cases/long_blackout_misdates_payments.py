@@ -1,3 +1,4 @@
+# Verdict: holds (L4)
 """All replicas are down for three days. Then the operator follows the runbook, and later restores a backup of that age.
 
 Promised (docs/guarantees.md): payments get a retryable error until the operator confirms the date, and are then dated

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The bucket loses two neighbouring packs, one on each side of the floor. The replicas still keep the upper one.
 
 Promised: the archiver replaces what is lost "from the cluster if the replicas still keep those blocks", and the floor

@@ -1,3 +1,4 @@
+# Verdict: fails (rules)
 """An old block with an issue in it decays on the only replica. A member searches for a later payment, which is intact.
 
 Release 0.2.0 finds it, since a skip index rules the lost block out. This one first reads the operator's old blocks, so

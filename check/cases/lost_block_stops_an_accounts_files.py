@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """An old block that credits an account decays on the only replica, so the account's statement cannot be read whole.
 
 A new file from that account must still be paid. With --control nothing decays.

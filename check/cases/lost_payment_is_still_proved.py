@@ -1,3 +1,4 @@
+# Verdict: holds (W7)
 """A majority of the disks is lost, and `kestrel recover` goes on without the last payments.
 
 Promised (docs/receipts.md): a receipt "proves that a request had an outcome at a place in the final log", and "two

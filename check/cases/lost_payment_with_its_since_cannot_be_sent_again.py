@@ -1,3 +1,5 @@
+# Verdict: holds (found)
+# Verdict under rules 2: holds (found)
 """A payment is made with an id and a height as its `since`. A restore loses it, with a few blocks before it.
 
 docs/payment-ids.md: "Send those payments again under the same ids". That height is now above the ledger, so the gateway

@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """Two disks of three go back to older copies, and the floor of the forked ledger passes a member's checked token.
 
 Promised (docs/timelines.md): a read fails with `forked` if the ledger "has another block at that height".

@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """Replica 2 is down, and the floor rises past it. Replica 0 restarts on a full disk, and deletes the old blocks.
 
 Replica 1 then dies for good, before the floor's snapshot is saved. Space is freed, and replica 2 comes back.

@@ -1,3 +1,4 @@
+# Verdict: holds (F5)
 """After a recovery, `kestrel member add` under its old number puts a revoked key back, if its first run was killed.
 
 Promised (docs/guarantees.md): "A revoked key settles nothing that is ordered after its revocation".

@@ -1,3 +1,4 @@
+# Verdict: holds (C11)
 """After a recovery, `kestrel member add` under its old number puts back a key that was revoked from another machine.
 
 Promised (docs/guarantees.md): "A revoked key settles nothing that is ordered after its revocation".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pain.001 is paid. The next day it is exported again under its MsgId, which draws new UETRs and moves its date.
 
 Promised (docs/files.md, P188): of "a message with its own ids, changed in any way", "No row is sent if one that

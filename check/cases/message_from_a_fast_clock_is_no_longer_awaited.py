@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pain.001 comes from a machine whose clock is 20 s fast, and is sent at once, with the default deadline.
 
 Promised (docs/files.md): if a file "is dated after the ledger's date", the command "waits for up to 30 s". What

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A pain.001 has two groups, from two accounts of one customer, and is paid. It is sent again without its first group.
 The command says falsely that the MsgId was used with another payer, and offers --message-id, which pays the second
 group again.

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A pain.001 is paid, and sent again under the same MsgId once a gateway has given a UETR to each row that had none.
 
 Only the first row's kind of id is claimed. So the other rows are paid again if the first had a UETR already, or if it

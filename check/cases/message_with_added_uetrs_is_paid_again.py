@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A message is paid, and sent again under the same MsgId once a gateway has added UETRs (or a RtrId), or a conversion
 to an older version has dropped them.
 

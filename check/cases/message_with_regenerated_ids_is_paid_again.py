@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A gateway draws a UETR for each row as it converts a message, and converts it again after a crash.
 
 The MsgId, the date, the parties, the amounts and the EndToEndIds are the same. Promised (docs/files.md): "any other

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A paid message is sent again with each row's UETR moved up by one row, and a new one in the last.
 
 Promised (docs/files.md): no row is sent if one that claimed its id now has another. What happens: the last row is paid

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A message has two like rows with their own UETRs. It is sent again without the first, and with a new third row.
 
 Promised (docs/files.md): "a message with its own ids, changed in any way: pays the unused ids", unless a row has

@@ -1,3 +1,4 @@
+# Verdict: fails (disks)
 """Under 0.1.0, replica 2 was down for longer than the others' retention, so it has the last copy of the oldest blocks.
 
 What happens: the migration keeps those blocks as files, but no replica serves them, and a backup leaves them out.

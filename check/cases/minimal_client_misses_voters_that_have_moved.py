@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Two of three later voters are recovered at new addresses, which the runbook gives in `[[observer]]` tables.
 
 The third is then down. ledger.proto: the five rules are enough "to get past failed replicas". What happens: rule 4 and

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member's line is down for 4 s of a signed payment whose deadline is 12 s. The payment is mistimed, and the
 line breaks again just after that answer.
 

@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """A replica's process is down. Meanwhile a peer moves from a host whose wall clock was two hours behind to one whose
 clock is right, and which has been up for an hour. The third replica is down too.
 

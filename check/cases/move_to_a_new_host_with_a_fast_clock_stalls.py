@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """A replica's process is down. A peer moves to a new host, which booted half a minute before, and whose wall clock is 3
 s ahead of the old one's. The third replica is down too.
 

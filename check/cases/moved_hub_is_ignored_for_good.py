@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Five replicas are up, and four of them reach only the fifth. That one moves to another host, with its disk.
 
 Promised: a majority of trusted replicas that all reach one of them settles (P36). Not even a vouch for the moved

@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """One replica of three is down. Another moves with its disk to a host that has been up for longer, and is vouched for.
 
 Hoped for: the two settle payments. What happens: the third takes that uptime for time that it has lost itself, and

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A replica's process is stopped. Meanwhile three peers move to other hosts in turn, and each recovers.
 
 Later the other three crash, and the stopped process goes on. Four trusted replicas are in touch, and no clock is wrong.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A bank sends each month's wages as CSV with plain ids that it never uses twice, always as `--message-id wages`.
 
 Promised (docs/files.md): CSV with plain ids, changed in any way, "pays the unused ids", and a file that is newer than

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A new CSV file, under its own message id, is refused whole because one of its unused ids resembles one of an earlier
 file: sixteen digits that end in 0, 4711.1 after 4711.10, or 1 after 0001. Its payer, its amount and its payee's
 IBAN all differ.

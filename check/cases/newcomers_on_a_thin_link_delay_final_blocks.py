@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """Four newcomers copy the history from a single voter, and every link has 8 Mbit/s.
 
 Promised (docs/roster.md): a newcomer can be caught up before it has the whole history. What happens: each paces its

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An order removes a stolen observer. Its successor is proposed before `observer remove` is repeated.
 
 Promised (`kestrel observer remove --help`, N56): "its key is never admitted again". `observer add` makes "a new key".

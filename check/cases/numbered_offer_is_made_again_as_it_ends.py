@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """K22 under rules 2: as `offer_is_made_again_as_it_ends`, but each repeat has an unused number.
 
 docs/payment-ids.md: while an offer is open, or its end is retained, "a repeat is too old and never new". What happens:

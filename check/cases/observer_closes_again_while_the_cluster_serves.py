@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`kestrel open` misses one voter of three, which comes back closed. Later another voter crashes.
 
 Promised (docs/observers.md): the observers "serve again after `kestrel open`".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Three voters have been upgraded, and two observers still run 0.2.0. The operator's program activates rules 3, waits
 for the answer, and then promotes those observers in place of two voters.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The best log of a recovery ends in the promotion of two observers. They are down, and start after the recovery.
 
 Promised (`recover --help`): "the cluster serves only the operator until `kestrel open`".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An offer has by mistake the UETR of a quite different payment, and is a conflict. It is sent again with a new one.
 
 Promised (docs/files.md): a message with its own ids "pays the unused ids". Release 0.2.0 makes the offer.

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A pacs.008 is exported again under its MsgId, and its UETR is drawn again.
 
 What happens: the payee has two offers, and can accept both. The control keeps the UETR.

@@ -1,3 +1,4 @@
+# Verdict: holds (L11)
 """A sealed file of the cluster from before a restore is taken, and the receipts in it no longer verify.
 
 Promised: a start "checks the log, its snapshots and every file of blocks", and "The disks of a cluster from before a

@@ -1,3 +1,4 @@
+# Verdict: fails (old-disks)
 """A majority of the disks go back to older copies, and their machines reboot, so nothing shows that they did.
 
 Promised (README.md): restarting a replica "even with an old or empty disk, may cost time, never a right answer".

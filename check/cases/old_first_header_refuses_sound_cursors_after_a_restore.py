@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A migrated ledger is restored, and replica 0 is copied over its old directory, as docs/backup.md says in step 3.
 
 Promised: only a cursor from above the backup's height is refused, and every replica accepts the same cursors. What

@@ -1,3 +1,4 @@
+# Verdict: holds (W3)
 """A member's machine goes back to an older copy of its logbook while a payment is in flight.
 
 Promised (docs/integrating.md): a logbook gives a name "the same number ever after", and refuses to open if the ledger

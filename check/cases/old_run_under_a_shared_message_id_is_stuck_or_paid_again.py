@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """Two customers use one MsgId. 0.2.0 pays the first row of the second's message, and this build pays the first's. The
 second's cannot be finished, with or without --message-id. The remedy that the documents give for that refusal, a
 new MsgId, pays its first row again. (A message of the first row stands for the interrupted run.)

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """0.2.0 pays the first row of a message whose payer is a listed number beside its BIC, and which has two like rows.
 This build, with the same directory, refuses the whole message as changed, and advises sending it as it was. A
 listed payee does the same. (A message of the first row stands for the interrupted run.)

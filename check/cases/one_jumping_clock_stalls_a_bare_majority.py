@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """Four of seven are up, and the raw clock of one jumps 3 s ahead.
 
 Promised (docs/guarantees.md): a connected majority serves. What happens: that replica accuses the other three of having

@@ -1,3 +1,4 @@
+# Verdict: fails (K66)
 """K66. On a ledger that demands two approvals, the operator's full key acts alone.
 
 It confirms a date, retires a member's clients and deletes the history. None of these can be undone.

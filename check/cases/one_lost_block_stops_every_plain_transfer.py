@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """No replica has one old block, as after a recovery from one disk with a decayed sector. A member runs `transfer`.
 
 Promised (docs/payment-ids.md): ids then need a `since`, but "a command that makes its own id" needs "none from you".

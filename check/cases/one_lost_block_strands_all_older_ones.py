@@ -1,3 +1,4 @@
+# Verdict: holds (L13)
 """Once one block is lost everywhere, the sound blocks below it can never be copied or backed up again.
 
 Promised (docs/runbooks.md): after `kestrel recover` "The cluster keeps its keys, its profile and its history". And

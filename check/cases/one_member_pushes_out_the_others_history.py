@@ -1,3 +1,4 @@
+# Verdict: fails (K74)
 """K74. History is retained by size, and one member writes more than that, within its default limits.
 
 Promised (docs/limits.md): "nothing that one member uses is missing for another". What happens: another member's

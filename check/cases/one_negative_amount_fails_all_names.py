@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One of the payments that a Python logbook is given has a negative amount, as a credit note does.
 
 Promised (`submit_many`): "A malformed payment is `Invalid` by itself, and takes no number". What happens: the call

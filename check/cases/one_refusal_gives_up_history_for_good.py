@@ -1,3 +1,4 @@
+# Verdict: holds (L12)
 """A rebuilt replica gives up the old history for good, because a peer could not read it for three seconds.
 
 Promised (docs/backup.md): "By default all of it is kept", and a rebuilt replica "fetches what it lacks".

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A member with a line of 128 kbit/s has made 1,000 payments. It sends a file of one row, with the default deadline.
 
 Release 0.2.0 pays it in half a second, and reads 5 KB. What happens: `latest_debits` (crates/files/src/send/history.rs)

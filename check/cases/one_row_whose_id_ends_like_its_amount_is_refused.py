@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A whole file of one row has no final line break. Its amount is 25, and its last cell is the id `INV-2025`.
 
 Promised (docs/files.md): a file counts as cut short only if it ends "in an amount". What happens: it is refused as cut

@@ -1,3 +1,4 @@
+# Verdict: holds (Q6)
 """The last block is three days old. Four replicas restart, and one of their clocks is behind.
 
 Promised (docs/guarantees.md): a minority of wrong clocks backdates no payment. If blocks were stamped by the slowest of

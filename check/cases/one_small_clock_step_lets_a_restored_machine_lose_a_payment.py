@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One replica's raw clock steps 0.8 s ahead, once. Later another machine is restored, with its boot marker and clocks.
 
 Promised (docs/guarantees.md): a restored machine may cost time, never a right answer, if a peer in touch can tell.

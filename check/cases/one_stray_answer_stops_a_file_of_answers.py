@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.002 accepts 80,000 offers, and a few ids that were never offered. The member's connection breaks once.
 
 A broken connection costs only time (P35), and each transaction stands alone (N33). What happens: the wrong ids that

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One replica of seven has a wall clock that is a day behind, and later one that is a day ahead.
 
 Up to three wrong clocks cost nothing (docs/guarantees.md), a retry gets its first outcome (P24), and an error that is

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.008 has made two offers. It is sent again without its first row, and the second has moved up to that UETR.
 
 Promised (docs/files.md, P189): "A conflict that an earlier run may have paid, with another reference or under another

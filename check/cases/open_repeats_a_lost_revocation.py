@@ -1,3 +1,4 @@
+# Verdict: holds (S3)
 """A key is revoked. A recovery and a restore each lose that, and the operator opens without repeating it.
 
 Promised (SECURITY.md): a revoked key settles nothing more. The recovery can know of the revocation from the list beside

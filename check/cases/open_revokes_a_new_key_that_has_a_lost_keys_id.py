@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member adds a key and revokes it, and a recovery loses both. Its next key gets the same id, and replaces its first.
 
 Later the cluster is recovered again, and loses nothing.

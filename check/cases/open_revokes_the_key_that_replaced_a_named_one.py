@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Replicas of 0.2.0 lose a leaked key, whose file `recover --revoked` names. The operator makes a new one, and opens.
 
 Promised (docs/runbooks.md): "A file names only that very key".

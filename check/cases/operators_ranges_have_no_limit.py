@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """K78. The operator's daily key sends commands under every other number, so that each starts a range.
 
 Hoped for: a bound, since each range stays in every replica's memory. What happens: all are recorded, here five times

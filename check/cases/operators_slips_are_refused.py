@@ -1,3 +1,4 @@
+# Verdict: holds (P48 P88 P161 P194)
 """What the documents say that `init`, a start, `status`, an observer and a change of the voters refuse or report."""
 
 import re

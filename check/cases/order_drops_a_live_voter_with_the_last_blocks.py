@@ -1,3 +1,4 @@
+# Verdict: holds (core)
 """A voter is down, and an order to replace it is proposed and approved. The voter is back by the time that the order is
 submitted. It signs a payment and the closing block while two other machines' disks lag. Then one machine is lost, and
 the two that lagged restart.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An approved order grows five voters to seven, and releases two whose disks hang from the closing block on.
 
 Promised (docs/roster.md): "`kestrel order submit` makes all these checks again", and the change "succeeds only once

@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """A second proposal of an overdraft is refused, while a later one and one from before the floor rose take effect.
 
 With --control the floor stays.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One order grows five voters to seven, and then revokes a key. Two released voters' disks hang at the closing block.
 
 Hoped for: the command lists each settled revocation beside its profile, so that a recovery can repeat it.

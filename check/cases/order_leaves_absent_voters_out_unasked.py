@@ -1,3 +1,4 @@
+# Verdict: holds (core)
 """An order to replace a voter is proposed and approved while all seven are ready. When it is submitted, three voters
 that stay are paused. One other replica then crashes, and the three go on.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Approvers sign a weekend's four orders on Friday: an overdraft of 500, its end, one of 700, and its end.
 
 Release 0.2.0 applies all four. What happens: the last is taken for a twin of the second, so the credit of 700 stays in

@@ -1,3 +1,4 @@
+# Verdict: holds (W12)
 """At its limit on ranges, a member's batch is decided back to front.
 
 Promised (docs/guarantees.md, and ledger.proto): "Requests of one batch are executed in order."

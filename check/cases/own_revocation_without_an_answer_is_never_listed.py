@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A key revokes itself from the operator's directory, and its line fails before the answer. The command is run again.
 
 Promised (docs/runbooks.md): "the command line lists each key that it revokes with that profile". What happens: the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file with plain ids is paid. A spreadsheet saves it, which drops a reference's zeros, and it is sent again.
 
 Promised (docs/files.md, P189): "A conflict that an earlier run may have paid is PDNG", and (CHANGELOG) "A report

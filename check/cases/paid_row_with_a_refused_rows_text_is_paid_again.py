@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Of two rents of one lease the first is paid, and the second, which has no text, is refused. The message is exported
 again with new UETRs and no texts.
 

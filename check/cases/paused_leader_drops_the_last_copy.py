@@ -1,3 +1,4 @@
+# Verdict: holds (withdrawn-blocks)
 """A leader signs a payment, and its machine is paused before it learns that the payment is final. Then the disk of the
 only other signer is lost.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """All three replicas are up, but the two followers cannot reach each other. Then the leader's machine is paused.
 
 A payment reaches the leader as it wakes, a moment before its peers' packets do. The operator vouches, as advised.

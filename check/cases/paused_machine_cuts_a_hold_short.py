@@ -1,3 +1,4 @@
+# Verdict: holds (L4)
 """Three replicas are down, and the machine of a fourth is paused for 40 s, during which its clocks stand still.
 
 Promised (docs/guarantees.md): no pause makes a hold expire early. The paused replica leads and takes a hold while its

@@ -1,3 +1,4 @@
+# Verdict: holds (old-date)
 """One machine of three is paused with its clocks, while the other replicas are stopped. One of those starts again.
 
 Promised (docs/guarantees.md): with a minority of wrong clocks, no payment is dated over 5 s back. The paused replica

@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """A sender that has no directory pays account 301 at member 2. That account is member 3's.
 
 What happens: no read shows who owns another's account, so it is paid. With --control there is a directory.

@@ -1,3 +1,4 @@
+# Verdict: holds (W3)
 """A payment that is on its way during a recovery is made by a copy of its logbook too.
 
 What happens: the recovery loses the binding of the payment's name. The standby gives that name another number, and pays

@@ -1,3 +1,4 @@
+# Verdict: holds (B3)
 """A payment that is on its way during a recovery waits until its deadline, if the new timeline has a smaller name.
 
 Promised (docs/integrating.md): "The cluster refuses a payment that a recovery has overtaken, and the logbook sends it

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file writes its amounts as many countries do, with a point after the currency: `KES.500`, `S/.500`, `EUR.500`.
 
 Promised (docs/files.md, P187): an amount that could mean two things refuses the file. What happens: the point is

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member names its timeline in the query of a POST, as it does for a GET, and that timeline is not the ledger's.
 
 Promised (docs/timelines.md): a request is recorded in no other timeline than the one it names. What happens: the query

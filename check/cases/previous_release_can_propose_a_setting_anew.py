@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An overdraft is granted and taken back. Release 0.2.0 then proposes it again, and this build submits that order.
 
 It must take effect, also once the floor has risen past its proposal. With --control the floor stays.

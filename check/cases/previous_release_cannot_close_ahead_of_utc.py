@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A scheme in the far east closes its day with `day close --ahead-of-utc` of 0.2.0. Its replica is then upgraded.
 
 Promised (P89): a release changes no result until its rules are activated. A repeat under the same number gets its first

@@ -1,3 +1,5 @@
+# Verdict: holds (known)
+# Verdict under rules 2: fails (known)
 """A member still has the command line of 0.2.0. It returns a retained payment, and gives no `--id`.
 
 docs/payment-ids.md: "a command that makes its own id" needs no `since`, and CHANGELOG.md does not tell members to

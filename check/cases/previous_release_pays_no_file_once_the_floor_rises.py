@@ -1,3 +1,5 @@
+# Verdict: holds (found)
+# Verdict under rules 2: fails (found)
 """A member sends its files with the command of 0.2.0, and never with --late. The operator raises the floor.
 
 CHANGELOG.md names only `file send --late` as what would be too old, and says that `floor raise` tells of the members

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """This build pays a pain.001 whose payer is a listed number beside its BIC. A machine that still has 0.2.0 sends the
 same bytes with the same directory, and pays again, from the settlement account.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery with --key loses an observer's removal. The operator runs the `kestrel open` that `recover` prints.
 
 Promised (docs/runbooks.md): `open` "removes any observer that `authority/dropped-replicas` lists". What happens: the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A Python client with a deadline of 3 s pays with `since` from a clock that is 20 s fast.
 
 Promised (the client's README and docstring, N17, P148): a call ends with its answer, or as unknown at its deadline.

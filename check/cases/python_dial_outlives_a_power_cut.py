@@ -1,3 +1,4 @@
+# Verdict: holds (E6)
 """The Python client waits for 20 s on a handshake with a machine that has lost power and come back.
 
 What happens: as in dial_outlives_a_power_cut.py. Here the machine is back at once, and would reset the old connection

@@ -1,3 +1,4 @@
+# Verdict: holds (E6)
 """Through an HTTP proxy, the Python client waits for 20 s on a handshake with a machine that has lost power.
 
 What happens: as in python_dial_outlives_a_power_cut.py. But the connection that the machine has forgotten is the

@@ -1,3 +1,4 @@
+# Verdict: holds (E6)
 """A guard on the fix to E6: through an HTTP proxy, the Python client must not throw away the only dials that work.
 
 After an outage, the proxy passes on every other dial, as one does that takes turns between two routes of which one is

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator's Python logbook repeats a funding that has settled, beside a new one and a command with a slip.
 
 Promised (`Logbook.submit_many`, CHANGELOG): "A malformed payment is `Invalid` by itself", and "a malformed call fails

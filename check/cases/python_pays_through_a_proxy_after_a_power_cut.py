@@ -1,3 +1,4 @@
+# Verdict: holds (E6)
 """Through an HTTP proxy, the Python client gets no answer for 20 s from a replica that is back after a power cut.
 
 What happens: as in python_dial_through_a_proxy_outlives_a_power_cut.py, which any second dial would satisfy. Here the

@@ -1,3 +1,4 @@
+# Verdict: holds (E6)
 """The Python client waits for 20 s on the first ping of a stream to a machine that has lost power and come back.
 
 What happens: a replica hangs, so the client's time-out doubles with each dial. The third dial opens at once. The

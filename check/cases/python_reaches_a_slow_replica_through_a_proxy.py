@@ -1,3 +1,4 @@
+# Verdict: holds (E6)
 """A guard on the fix to E6: through an HTTP proxy, the Python client must still reach a replica that is slow.
 
 Every handshake takes 12 s, so the first two dials are given up. The third has 20 s, and must be left to end.

@@ -1,3 +1,4 @@
+# Verdict: holds (clients)
 """A payee returns a payment under the reference "invoice-9", and hands on the receipt as if it had paid that invoice.
 
 Expected (P174): a receipt shows a return to its parties, and `kestrel verify` does show it. What happens:

@@ -1,3 +1,4 @@
+# Verdict: holds (A1)
 """The Python client sends a request whose sequence number is `None` under number 0.
 
 Promised (docs/integrating.md): "Every request has a number", and "settled" is final.

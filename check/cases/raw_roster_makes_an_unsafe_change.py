@@ -1,3 +1,4 @@
+# Verdict: holds (core)
 """A program sends `set_roster` itself, with changes that `kestrel roster change` refuses.
 
 Promised (docs/guarantees.md): a minority of disks that go back costs only time. What happens: the ledger takes a roster

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member on a fast line prefers observers. A site loses power, with both observers and its two nearest voters.
 
 Promised (P161, P159): the client falls back to the voters, and an observer's failure "holds up nothing". What happens:

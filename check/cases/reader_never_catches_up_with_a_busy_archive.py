@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The archiver writes five packs a second, as packs of 16 MiB make it at about 80 MB/s. A listing takes 0.3 s.
 
 Promised (docs/archive.md): an archive gives its status, receipts, statements and audits. What happens: a reader takes

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A ledger was recovered once, and its floor has risen since. A reader of the log lives through a second recovery.
 
 Promised (`Client.log`, P29): `Recovered` is raised if a recovery may have replaced blocks that it gave, and the reader

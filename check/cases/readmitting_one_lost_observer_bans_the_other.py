@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery loses the admission of two observers. The operator admits each again, by the same commands.
 
 What happens: the first command deletes the other observer's `signing.key`, and bans that key for ever, although nobody

@@ -1,3 +1,4 @@
+# Verdict: holds (L5)
 """A member that is suspended, and may add 1,000 bytes of history a day, reads its balance in a loop.
 
 Promised (docs/guarantees.md): "A member's limits are its own", and (docs/limits.md) in a day it adds at most

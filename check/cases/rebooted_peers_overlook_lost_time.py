@@ -1,3 +1,4 @@
+# Verdict: holds (restored-memory)
 """A machine's clock loses time while three peers reboot. The operator vouches for those, since three others are down.
 
 Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore restarts, and makes no majority.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A machine is restored with its memory, and meets three peers that have rebooted since its snapshot. Each reboot set
 the wall clock back by 3 s, and each of their processes has just restarted.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`kestrel open` misses one voter of three. Later a promoted voter is rebuilt from the directory that it was given.
 
 Promised (P38; B13): a replica that comes back on an empty disk serves by itself. What happens: it starts as an

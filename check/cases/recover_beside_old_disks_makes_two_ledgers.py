@@ -1,3 +1,4 @@
+# Verdict: fails (old-disks)
 """`kestrel recover` is run although a majority's disks are intact on machines that are only out of reach.
 
 Promised (docs/guarantees.md): there is one order, and each number is applied at most once. The page excepts this case.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One voter is down during a change. The other two are then rebuilt from copies of their directories from before it.
 
 Promised (docs/runbooks.md, step 4): `recover` shows what each disk holds. If none has the block that made the present

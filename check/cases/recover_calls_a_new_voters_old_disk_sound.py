@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One voter is down during a change. Of the other two, one loses its disk, and the new one goes back to a copy from
 before.
 

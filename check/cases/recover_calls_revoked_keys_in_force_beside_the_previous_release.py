@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A cluster with one replica of 0.2.0 is recovered, and keeps every block. A signing key had been revoked.
 
 Promised: what `recover` says is true. What happens: it asks the replica of 0.2.0, which does not say, and reports each

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery leaves a disk out. Later every disk is lost, and the operator puts that one back, as `recover` advises.
 
 Promised (P84, and the command's own words): "All up to height H is final, and would be kept", so members look up only

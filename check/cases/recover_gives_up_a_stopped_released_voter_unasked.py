@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A released voter, which has not been dropped, holds the only copy of a payment. It is down during the recovery.
 
 Promised (docs/runbooks.md, step 4), of an observer or a released voter: "Step 5 is refused while one holds more or does

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A leader logs an order to issue money, and dies. The others revoke one of its two approvers, and lose their disks.
 
 Promised: `recover --revoked` lists the uncertified requests of a revoked key, and goes on only if the operator chooses.

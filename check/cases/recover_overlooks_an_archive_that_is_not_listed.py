@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """The archiver has a copy of the profile, as on a machine of its own. Two disks of three are lost, and only the archive
 holds the last payment. The operator runs `recover` without --archive.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery is given up, and the first timeline goes on. Later two disks of three are lost. The operator puts replica
 2's kept files of history, which are of the given-up timeline, into its new directory, and then does what each message
 says.

@@ -1,3 +1,4 @@
+# Verdict: holds (A5)
 """`kestrel recover` fails a recovery that has succeeded, if it loses touch with a replica just before.
 
 Promised (docs/guarantees.md): a process that is killed costs time, and any majority serves.

@@ -1,3 +1,4 @@
+# Verdict: holds (Y9)
 """A batch that a recovery turns away is recorded all the same.
 
 Promised (ledger.proto, `BatchReply.problem`): "Why the batch was turned away. This attempt recorded nothing."

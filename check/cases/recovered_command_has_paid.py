@@ -1,3 +1,4 @@
+# Verdict: holds (lost-refusal)
 """A command that names its timeline is waiting when a recovery comes, and the recovery keeps its payment.
 
 Promised (docs/integrating.md): only `conflict` and `retired` rule out that a payment has settled.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An observer is removed, and `authority/dropped-replicas` lists its key. A recovery loses that block.
 
 Promised (`kestrel observer remove --help`): "its key is never admitted again". What happens: `recover` and `open` do

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator revokes its leaked daily key, and `revocations` lists it. A recovery loses that block.
 
 Promised (CHANGELOG.md): "`open` repeats the revocations that are known to be lost". What happens: `recover` drops the

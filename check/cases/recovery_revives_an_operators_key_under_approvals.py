@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """Approvals are required. An order revokes a leaked key of the operator's, and a recovery loses that block.
 
 Hoped for: the key is revoked again before the cluster opens, as a member's is. What happens: `open` only names it, and

@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """K19. A leader that has lost its followers orders a payment, and dies. The others refuse the member's second attempt.
 
 Their disks are lost, and the operator recovers. Nobody sends the payment again.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Approvals are turned off while one replica is down. The other two lose their disks, and none has `approvers.toml`.
 
 Promised (docs/signing.md): "Until the replica is opened, the file keeps any change that the recovery has lost".

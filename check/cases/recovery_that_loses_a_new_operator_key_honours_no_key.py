@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator replaces its key while one replica is down. The other two lose their data, but keep their settings.
 
 Promised (docs/runbooks.md): after `recover` the cluster serves the operator, who revokes and freezes before `open`.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An approver is replaced while one replica is down. The other two lose their disks. All get the new `approvers.toml`.
 
 Promised: "One order serves for `recover` and `open`". What happens: the recovery loses the change, and each replica

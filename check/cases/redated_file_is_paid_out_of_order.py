@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The ledger's date is a minute ahead of a member's clock. The member sends a CSV file with ids, in which each row is
 funded by the row above it.
 

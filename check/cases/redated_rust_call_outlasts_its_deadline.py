@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A signed payment of the Rust client is mistimed on a slow line, which goes silent once the client has read the date.
 
 Promised (N17): a call ends at its deadline. What happens: the second attempt has a whole new deadline. With --control

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """0.2.0 pays a CSV file without ids, whose references are invoice numbers such as 000123. A spreadsheet saves it,
 which strips the zeros, and this build sends it again under the same message id.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (Q10)
 """A suspended member sends valid batches. Each is refused at once, and so costs it nothing of its rate.
 
 Promised (docs/guarantees.md): a caller that floods a replica "uses up its own budget".

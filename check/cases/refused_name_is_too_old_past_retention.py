@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A logbook's name is refused, and the floor passes that block. The application starts again from its first name.
 
 Promised (docs/integrating.md, P138): the logbook syncs a refusal, and "The name then stays refused". What happens:

@@ -1,3 +1,4 @@
+# Verdict: holds (lost-refusal)
 """A request is refused, the disks that know of it are lost, and a copy of it arrives after `kestrel recover`.
 
 Promised (docs/guarantees.md): "a retry is told the first attempt's outcome and place".

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A pain.001 has two rents of one lease, which differ in their text and UETR. Funds suffice for the first. The second
 is then sent by itself, with a new UETR.
 

@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """A cluster requires members' certificates, and the operator keeps its own elsewhere. A restore is rehearsed.
 
 Promised (docs/backup.md): "It only warns of that while an old voter serves members, as in a rehearsal".

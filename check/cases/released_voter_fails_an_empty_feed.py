@@ -1,3 +1,4 @@
+# Verdict: holds (core)
 """A member asks a released voter for its feed, while the whole cluster is healthy.
 
 Promised (docs/roster.md): a released voter "still answers a read, as an observer does". What happens: an empty page

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An observer is removed, the ledger is restored, and the same key is offered again.
 
 Promised (help of `observer remove`): "its key is never admitted again". What happens: `restore` does not carry

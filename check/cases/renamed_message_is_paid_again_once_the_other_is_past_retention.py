@@ -1,3 +1,5 @@
+# Verdict: holds (files)
+# Verdict under rules 2: holds (files)
 """A second customer's message is paid under --message-id. The first customer's then passes retention. The second is
 sent with a row added, is told that it "needs no new name" and to give that of its first run "or none", and with
 none is paid again.

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """Two customers use one MsgId. This build pays the first, and a machine with 0.2.0 then pays the second. This build
 sends the second again, is told to name it with --message-id, and so pays it twice.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.008 numbers its TxIds by row. After its offer is accepted, another invoice is added above. The payee accepts.
 
 Promised (P188): a row that has changed its id is not paid again. The known issue names only UETRs that are drawn again.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.008 numbers its TxIds by row, and has no EndToEndIds. After it is paid, an equal invoice is added above.
 
 Promised (docs/files.md, P188): "No row is sent if one that claimed its id now has another". What happens:

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A named CSV file has row numbers as ids. Its run hangs as it sends the rows. One row is taken out, the rest are
 numbered again, and the file is sent from elsewhere under the same --message-id. The first run then goes on.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file whose ids are row numbers is paid. A row is taken out, and the file is exported and sent again.
 
 Promised (docs/files.md, P189): "A conflict that an earlier run may have paid is PDNG", and (CHANGELOG) "A report

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A CSV file has the ids 1, 2, 3, and a --message-id. A forgotten row is put at the top, and the ids are counted off
 again. The last row is paid twice, beside conflicts in all the others.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A forgotten row is put into a CSV file, and the ids are counted off again. The last row is paid again if the payees
 share a bank and an amount, or if the file has no name and the row goes in below the last sampled one.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The operator retires an open logbook's client number. A new name fails as unknown, and the program starts again.
 
 Promised (docs/integrating.md, N15): any name that the logbook did not hold by then is "never *retired*". What happens:

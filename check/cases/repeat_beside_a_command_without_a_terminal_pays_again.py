@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The SSH session of a `kestrel transfer` drops while it waits. The user repeats it while the first still waits.
 
 Promised (docs/integrating.md): if a transfer "loses its terminal", "an equal command sends nothing". What happens: the

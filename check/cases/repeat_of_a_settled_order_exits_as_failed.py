@@ -1,3 +1,4 @@
+# Verdict: holds (core)
 """A funding order has settled, and is submitted again while no majority is up.
 
 A repeat whose first run may have settled must end with 5. This one ends with 1, as if nothing had been paid.

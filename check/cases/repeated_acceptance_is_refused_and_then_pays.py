@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """A payee accepts an offer that has not been made yet, while its line to one gateway is ten seconds slow. The outcome
 is unknown, so the payee repeats the acceptance on the command line.
 

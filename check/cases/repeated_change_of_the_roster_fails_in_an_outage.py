@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """An observer is added, and two of three replicas then stop. The operator repeats the command, and asks for another
 change of the roster.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A deposed leader's log ends in a payment of member 1 and one of member 3. Both members have revoked those keys.
 
 `recover --revoked 3:1 --cut` is interrupted, and run again with `--revoked 1:1` too, which had been forgotten.

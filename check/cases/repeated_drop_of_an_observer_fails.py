@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`roster change` promotes one newcomer and drops another, and the operator repeats it.
 
 Promised (docs/roster.md): "Every command is safe to repeat". What happens: the repeat exits with 1, "there is no

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One machine is dead, and the others have not rebooted. `migrate apply` fails at its last step, and is run again.
 
 Promised: "The others are enough if boot markers show a majority's disks to be current", and "Each command can be

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One recovery has lost a listed key, and another key has got its id. That is revoked elsewhere, and a second recovery
 loses the revocation. The operator repeats step 5 with `--revoked 1:2`.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """After step 5 of a recovery, a member names a key that it has revoked. The operator repeats the step with --revoked.
 
 Promised (`kestrel recover --help`): "`kestrel open` revokes it again". docs/runbooks.md: "Step 5 adds each named key

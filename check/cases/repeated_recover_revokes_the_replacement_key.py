@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Step 5 names a leaked key by its id, and the recovery loses that key. It is replaced, and the step is run again as
 typed.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An observer is removed, and an order for its successor is approved. The removal is then run once more.
 
 Promised (docs/roster.md): "Every command is safe to repeat". What happens: `dropped-ids` lets the repeat pass, and it

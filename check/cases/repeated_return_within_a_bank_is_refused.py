@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A bank pays between two of its own accounts by pacs.008, and returns part by pacs.004. The second run of that
 pacs.004 exits with 1, and says falsely that the payment has another EndToEndId.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (roster)
 """Three replicas at new addresses could not join until each of the four others had restarted.
 
 Those four are a bare majority, so nothing settled during each restart. This follows "Replacing a dead machine".

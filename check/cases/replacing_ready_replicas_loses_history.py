@@ -1,3 +1,4 @@
+# Verdict: holds (replacement)
 """Each machine in turn is replaced by one with an empty disk. The next waits until `/readyz` passes on all seven.
 
 Required (check/promise-list.md): "A node that comes back with an old or empty disk catches up before it votes or

@@ -1,3 +1,4 @@
+# Verdict: holds (lost-refusal)
 """A program replays its logbook from the start, after a recovery has lost a refusal and the payment that replaced it.
 
 Promised (docs/integrating.md): submitting a name again is safe.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery loses the end of approvals. Before the opening, one replica is rebuilt from the operator's copy.
 
 Promised (docs/signing.md): such a cluster "can be opened without them". What happens: only the replica itself writes

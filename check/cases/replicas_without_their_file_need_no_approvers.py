@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """K65. A ledger requires approvals. Two disks are lost, and every replica starts without its `approvers.toml`.
 
 Promised (docs/signing.md): where approvals are required, `recover` takes an order.

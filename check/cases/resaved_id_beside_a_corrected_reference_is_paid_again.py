@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A clerk mends a reference of a paid CSV file in a spreadsheet, which saves the id `JAN-27` as `Jan-27`.
 
 Promised (docs/files.md, P188): a file that is sent again pays nothing twice, and "up to 32 rows claim how their id's

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The newest snapshot loses a part for good. The operator resolves the alarm without `--accept`, and restores.
 
 Promised: "Without a snapshot, readers start from the one before" (docs/archive.md). What happens: `resolve` lists the

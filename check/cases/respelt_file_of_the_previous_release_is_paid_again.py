@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """Release 0.2.0 pays a CSV file without --message-id. A spreadsheet turns `JAN-27` into `Jan-27`, and this build sends
 the file again.
 

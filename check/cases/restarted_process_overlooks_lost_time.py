@@ -1,3 +1,4 @@
+# Verdict: holds (restored-memory)
 """A machine's clock loses time while its only peer in touch reboots. Its process restarts before it meets that peer.
 
 Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore restarts, and makes no majority. Only the

@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """The operator's program reads the log, restarts after a recovery, and reads on from the next height.
 
 Hoped for: `Client.log` raises `Recovered`. What happens: the new client names the present timeline, and the program

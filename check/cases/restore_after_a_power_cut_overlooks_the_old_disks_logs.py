@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The power fails on all replicas just after a payment, and the archive, which lacks it, is restored beside the disks.
 
 Promised (docs/archive.md): without --ends-at, `restore` refuses "if an old replica's disk lies beside the profile and

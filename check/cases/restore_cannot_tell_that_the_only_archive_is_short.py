@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """As restore_of_a_short_copy_overlooks_the_whole_archive.py, but nothing is left besides the short copy."""
 
 import runpy

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An order revokes an approver after the last backup, from another directory. The old disk beside the profile has it.
 
 Promised (docs/signing.md, docs/backup.md): a listed approver does not count for the order to restore, and the list is

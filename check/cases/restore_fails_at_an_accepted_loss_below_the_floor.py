@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The bucket loses a pack that the floor has passed since the last snapshot. The operator accepts the alarm.
 
 Promised: a restore gives "the history from the floor on" (docs/archive.md), and the archive has all of that. What

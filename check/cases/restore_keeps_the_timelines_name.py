@@ -1,3 +1,4 @@
+# Verdict: holds (A3)
 """A restore loses an acknowledged payment, and the timeline keeps its name.
 
 Promised (ledger.proto, `GetClientResponse.timeline`): "If two linearizable reads give the same name, nothing that was

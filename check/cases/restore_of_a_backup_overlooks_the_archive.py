@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """A payment follows the last backup, and is archived. The disks are lost, and the backup is restored.
 
 Promised: data that was confirmed as saved is never lost. The archive is listed beside the profile.

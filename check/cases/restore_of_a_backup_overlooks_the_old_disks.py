@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """A payment follows the last backup. That backup is restored, while the old disk lies beside the profile.
 
 Promised: data that was confirmed as saved is never lost. What happens: `restore` exits with 0, although that disk

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The disk that is restored has lost one file of its history. All the older files are sound.
 
 Promised (docs/backup.md): a restore of a disk "keeps the history up to its last certified block", and a restored

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The only disk left slept through a change of the voters. The archive, which `archive-locations` lists, did not.
 
 Promised (docs/runbooks.md, step 4): `recover` "also reads each copy of the archive that `clearing/archive-locations`

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery gives up an archive's last blocks. The archiver goes on in a second archive, and so do payments.
 
 The disks are then lost, and the first archive is restored. Both are in `archive-locations`.

@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """The copying of an archive stops before its last object. The replicas' disks are lost, and the copy is restored.
 
 Promised: data that was confirmed as saved is never lost. The whole archive is listed beside the profile.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member's daily key revokes itself, just before a power cut. A backup is restored, beside all the old disks.
 
 Promised (docs/backup.md): `restore` takes revocations "from the history and the log of each disk beside the old

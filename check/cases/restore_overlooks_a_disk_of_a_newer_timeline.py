@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery gives up the archive's last blocks, and a payment settles at a lower height. That archive is restored.
 
 Promised (docs/archive.md): `restore` refuses "if an old replica's disk lies beside the profile and holds a later

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A short copy of an archive is restored. The listed archive has a later payment, and after it one decayed idle pack.
 
 Promised (docs/archive.md): without --ends-at, `restore` refuses if another archive in `archive-locations` holds a later

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A key is revoked from another machine, just before a power cut. A backup is restored, beside all the old disks.
 
 Promised (docs/backup.md): `open` revokes the keys "that `restore` found revoked ... on a disk beside the old profile".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A recovery loses a member's key that a backup holds. Another key gets its id and is revoked. The backup is restored.
 
 Promised (docs/backup.md): members' keys are "As in the backup", and `restore` says "their keys still hold".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Every disk is lost, and the replicas are started again on empty ones, as the runbook or systemd does. A backup is
 restored.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (restored-memory)
 """A machine's disk, boot marker and clocks all go back, while the three others that hold a payment are down.
 
 Promised (docs/guarantees.md): a virtual machine that is restored from a snapshot may cost time, never a right answer.

@@ -1,3 +1,4 @@
+# Verdict: holds (restored-memory)
 """One replica's disk and boot marker go back together, as when a virtual machine's snapshot with memory is resumed.
 
 Promised (README.md): restarting a replica "even with an old or empty disk, may cost time, never a right answer".

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """The operator retires a member's client numbers from 1000 up. The member then sends a new file with --late.
 
 Promised (docs/files.md): a file that is older than the history and was never sent is paid with --late. What happens:

@@ -1,3 +1,4 @@
+# Verdict: holds (J2)
 """After a recovery, an open logbook of a retired client number is told `Invalid` of a payment that has settled.
 
 Promised (docs/integrating.md): once its client number is retired, "a logbook still gets the answers for the names that

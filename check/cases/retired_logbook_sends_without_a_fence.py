@@ -1,3 +1,4 @@
+# Verdict: holds (B1)
 """A logbook whose client number is retired names no timeline, so a payment on its way during a recovery is made twice.
 
 Promised (docs/integrating.md): "The cluster refuses a payment that a recovery has overtaken."

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A pain.001 is refused for want of funds, exported again with a new UETR and paid. It is then exported once more.
 
 Promised (docs/files.md, P188): of "a message with its own ids, changed in any way", "No row is sent if one that claimed

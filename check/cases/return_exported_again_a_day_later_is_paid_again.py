@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A paid pacs.004 that returns part of a payment is exported again under its MsgId, with a new RtrId and a later date.
 
 Promised (docs/files.md, P188): of "a message with its own ids, changed in any way", "No row is sent if one that claimed

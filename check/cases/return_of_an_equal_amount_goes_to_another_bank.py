@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """Banks 1 and 3 each pay bank 2 an equal amount under the TxId `T1`, and the payment of bank 1 passes retention. Bank 2
 then returns it with a pacs.004 that names only that TxId and amount.
 

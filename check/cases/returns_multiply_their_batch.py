@@ -1,3 +1,4 @@
+# Verdict: holds (P57)
 """A payee sends one batch that accepts 200 offers, and returns a part of each just after accepting it.
 
 Promised (docs/limits.md): a member overdraws its rates by at most one batch at each gateway.

@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """Among its payments, a logbook sends returns of payments that are past retention, 1,100 in all.
 
 docs/payment-ids.md says that the logbooks need no `since`, and that too old means that "the history that could hold the

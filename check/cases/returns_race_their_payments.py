@@ -1,3 +1,4 @@
+# Verdict: holds (P50)
 """Signing Python clients race returns against the transfers and acceptances that they name, while replicas are killed.
 
 Promised (docs/rules.md): a return "is never `unknown_payment` at a place after a retained payment".

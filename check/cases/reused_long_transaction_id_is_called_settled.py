@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A bank uses a TxId of 32 digits again on the next day, for an equal standing payment. Or it does so with a RtrId.
 
 Promised (docs/files.md): "a `TxId` again, with other parties, another text or another date" exits with 4. P189, N33.

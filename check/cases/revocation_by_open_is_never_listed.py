@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A key is revoked, a restore loses that, and `open` revokes it again. Then the new cluster is restored in its turn.
 
 Its backup was taken just after `bootstrap`. Promised (docs/runbooks.md): "the command line lists each key that it

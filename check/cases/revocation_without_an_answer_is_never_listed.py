@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`member keys revoke` settles, but its line fails before the answer, so it exits with 5. The operator runs it again.
 
 Promised (docs/runbooks.md): "the command line lists each key that it revokes with that profile", and `open` revokes

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An approver's key is revoked by an order after the last backup. `revocations` beside the profile lists it.
 
 Promised (CHANGELOG.md): "The command line lists the keys that it revokes beside the profile, and `recover`, `restore`

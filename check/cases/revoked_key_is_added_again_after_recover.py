@@ -1,3 +1,4 @@
+# Verdict: holds (A2)
 """After a recovery, `kestrel member keys add` puts a key that was revoked back in force.
 
 Promised (docs/guarantees.md): "A revoked key settles nothing that is ordered after its revocation". The runbook for a

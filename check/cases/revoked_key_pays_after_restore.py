@@ -1,3 +1,4 @@
+# Verdict: holds (S3)
 """A key is stolen and revoked after the last backup. The backup is then restored, as docs/backup.md says.
 
 Promised (docs/backup.md, "Restoring", step 4): the operator revokes the key again after `bootstrap`, and "No member can

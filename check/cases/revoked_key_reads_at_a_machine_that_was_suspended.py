@@ -1,3 +1,4 @@
+# Verdict: holds (K72)
 """K72. A key is revoked while one machine is suspended. That machine wakes over ten seconds later, and is cut off.
 
 Promised (SECURITY.md): a revoked key "reads for ten seconds at most". What happens: the monotonic clock has stood

@@ -1,3 +1,4 @@
+# Verdict: fails (K72)
 """K72. An operator's key is revoked while one replica is down. That replica then runs alone.
 
 Promised (SECURITY.md): a revoked key "reads for ten seconds at most". What happens: the replica shows the key its

@@ -1,3 +1,4 @@
+# Verdict: holds (W11)
 """A faulty release runs on all replicas and certifies other results. It is rolled back after a snapshot has passed the
 last of those.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Two of three later voters are lost, and are recovered at new addresses, by step 3 of the runbook.
 
 That step gives each new address in an `[[observer]]` table of `cluster.toml`. Promised: any majority serves, and

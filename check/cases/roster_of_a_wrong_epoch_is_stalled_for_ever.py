@@ -1,3 +1,4 @@
+# Verdict: holds (guards)
 """A program sends a `set_roster` that skips an epoch by a slip.
 
 P29: a request gets a final answer or a retryable error, and `stalled` says that the replica cannot serve. Release 0.2.0

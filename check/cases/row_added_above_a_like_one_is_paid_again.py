@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A paid pain.001 gains February's rent above January's, with the same EndToEndId. Then February's row gets a new UETR.
 
 Promised (docs/files.md, P188): of "a message with its own ids, changed in any way", "No row is sent if one that claimed

@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """A CSV file is paid under a --message-id. A slip in one row's id is corrected, and the file is sent again.
 
 Hoped for: a file that is sent again under its name pays no row twice. What happens: the row passes for an added one.

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A CSV row with an id is paid. Its payee's IBAN is corrected to another customer's of the same bank, and the file is
 sent again. It exits with 0, and reports the corrected row as settled.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """Sound files that 0.2.0 reads are refused for a false reason: one whose rows all end in a comma and have whole
 amounts and creditor's references, and one under a title with a date and a page number.
 

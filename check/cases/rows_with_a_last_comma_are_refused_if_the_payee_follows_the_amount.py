@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """An export has the columns amount, to and reference, ends each row with a comma, and has numbers as references.
 
 Promised (docs/files.md, N29): "any order of columns" is read rightly. Release 0.2.0 pays it. What happens:

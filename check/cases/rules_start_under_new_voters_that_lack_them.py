@@ -1,3 +1,4 @@
+# Verdict: holds (upgrade)
 """Three voters have been upgraded, and two observers still run 0.2.0. The operator promotes those in place of two
 voters, and then activates rules 3, naming nobody. Both requests fall into one block.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (W7)
 """A feed that runs through `kestrel recover` skips payments that settle after it.
 
 Promised: a feed has "no gap and no repeat" (ledger.proto), and after an error one just calls it again.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Release 0.2.0 wrote an archive, which is now kept read-only, as the old one is after a restore. It is scrubbed.
 
 docs/archive.md: `archive scrub` fails if a copy lacks an object, a loss stands or readers cannot open the archive.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The last two objects that the archiver wrote decay: a pack, and the snapshot at its end. The cluster is gone.
 
 Promised: "An archive that has lost blocks above its last snapshot is refused" (docs/archive.md), and a loss raises an

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The first snapshot of a timeline that a recovery ended vanishes, although `first-snapshot/` records it.
 
 Promised (docs/archive.md): "a scrub notices if that vanishes", and "the objects of earlier timelines are scrubbed too".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """During `archive scrub`, the store answers one read of a listed, sound pack with 404.
 
 Promised (docs/archive.md): "A read error does not count as a loss", and P5: no command destroys a last copy. What

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A bucket forbids deletes. One pack decays in it, and the operator copies the archive to a directory with a scrub.
 
 Promised: `archive scrub` fills a new copy, and "names what is wrong" (docs/archive.md). What happens: it ends at the

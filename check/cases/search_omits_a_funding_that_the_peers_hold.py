@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Under 0.2.0, an issue and a later payment share a reference. The issue's block decays on one replica of three.
 
 Promised: a read includes its token (P17), an answered request survives a damaged disk (P4), and gaps are `history

@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """Two customers choose one MsgId, and pay one payee the same amount. Release 0.2.0 sends the first message.
 
 What happens: the second is taken for a corrected copy, and is refused. With --control its MsgId is its own.

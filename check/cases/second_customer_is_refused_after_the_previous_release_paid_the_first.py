@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """0.2.0 pays one customer's message. Another listed customer pays the same payee another amount under the same MsgId.
 That is refused as sent before under another id, and --message-id does not help.
 

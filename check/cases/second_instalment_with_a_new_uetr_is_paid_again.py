@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A paid pain.001 has two equal rents under one EndToEndId, for two months. It is sent again, and one has a new UETR.
 
 Promised (docs/files.md, P188): a message "claims the ids of up to 32 of its rows", and "No row is sent if one that

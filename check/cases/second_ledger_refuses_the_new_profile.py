@@ -1,3 +1,4 @@
+# Verdict: holds (old-disks)
 """`kestrel recover` is run beside a majority of intact disks, so there are two ledgers.
 
 Promised (docs/guarantees.md): a request is recorded only in the timeline that it names, and a client names no timeline

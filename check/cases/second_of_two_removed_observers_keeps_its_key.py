@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Orders remove two observers whose site was stolen. Each removal is then repeated, as documented, and two more are
 added.
 

@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """One overdraft is proposed twice, the second time by 0.2.0. The first order is submitted, and is later taken back.
 
 Promised (docs/signing.md): of two such orders, "`kestrel order submit` sends only one". What happens: the second grants

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Some old history is past retention. A bank then gets two offers, and sends one batch: it accepts the first and
 returns a part of it, and then does the same with the second. Nothing fails.
 

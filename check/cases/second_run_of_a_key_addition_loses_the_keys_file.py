@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`member keys add --out FILE` hangs after it has written the file. The operator runs it again, and the first goes on.
 
 Promised (B15, and add_key.rs): "no key is ever in force and lost". What happens: the second run adds the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An export with semicolons writes the reference `Invoices 17;18` without quotation marks, before the amount.
 
 Promised (docs/files.md, P187, N29): any usual delimiter and any order of columns are read rightly, or the file is

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An export writes `Rent;2027` without quotation marks in every row, before the amount. Its last column is empty.
 
 Promised (docs/files.md, N29): a file is read rightly or refused. What happens: the rows are equally long, so they pass

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """An export writes `Rent;2027` without quotation marks in every row, before an amount such as `700,00 €`.
 
 Promised (docs/files.md, N29): "a cell that the delimiter has split" refuses a file. What happens: `has_decimals`

@@ -1,3 +1,4 @@
+# Verdict: holds (U8)
 """A Python client that stays open through a recovery cannot read.
 
 What happens: its token is above the height that was kept, so its default reads raise `Invalid` until the ledger has

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A return settles, and the floor then passes its payment, but neither the return nor its file's date. It is repeated.
 
 Promised: "A repeat gets its first outcome while the history retains that" (docs/payment-ids.md), and "A report rejects

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An overdraft is granted, ended and granted again. Only then does 0.2.0 propose its end, with `--valid-hours 24`.
 
 Release 0.2.0 applies that order. What happens: it is refused for a change from before its proposal, and the credit

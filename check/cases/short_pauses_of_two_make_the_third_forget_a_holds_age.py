@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Two of three machines each stand still twice for 0.35 s, as in live migrations. Later their processes restart.
 
 Promised (docs/guarantees.md): a change of leader makes a hold late only by the time until the last block reached "any

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A Python program pays from a timer's signal handler, with the logbook that its main loop uses.
 
 The signal comes while the main loop syncs a refusal. Promised (N14, P75): a refusal is synced before it is reported,

@@ -1,3 +1,4 @@
+# Verdict: holds (G4)
 """A bank that sends many single payments can no longer read, although it has read nothing.
 
 Promised (docs/reference.md, Budgets): a member has a share for its transfers, "and apart from that half a core for

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An export ends each row with a semicolon. Today it has one row, with a whole amount and an invoice number.
 
 Promised (docs/files.md, N29): any usual delimiter and any order of columns are read rightly. Release 0.2.0 pays it.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A named list with one id changed hangs early in its run. Meanwhile its first version is sent, and finishes.
 
 Promised (docs/files.md): no row is sent "if the file keeps a row of that version, and an unpaid row equals a payment

@@ -1,3 +1,5 @@
+# Verdict: holds (P39 P102 P134 P199)
+# Verdict under rules 2: holds (P39 P102 P134 P199)
 """Two voters sleep through a change of the voters, a close and a raised floor. One of them loses its disk.
 
 Each must fetch a snapshot of an epoch that it has never seen, and then help to carry on every hold, offer, return and

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The archive loses one part of its only snapshot. After the alarm, the operator puts that part back.
 
 Promised: "Put the objects back from any other copy, and run `kestrel archive resolve HEIGHT`" (docs/archive.md). What

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """An archive begins at a raised floor. A recovery takes the floor back, and the archiver follows it.
 
 Promised (docs/archive.md): the blocks that were given up stay, and are read "with the old profile and `--timeline N`".

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Three sound files that 0.2.0 takes: a quoted name with an address, a title with numbers, and a whole group's status.
 
 Promised (docs/files.md, N29, N31): such files are read. What happens: each is refused for a reason that is untrue.

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """An export writes 1,250 without quotation marks, and leaves the empty reference out. That pays 1.00.
 
 Promised (docs/files.md): "an amount that a comma has split" refuses a file. The control keeps the empty cell.

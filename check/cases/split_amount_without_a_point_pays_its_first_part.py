@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """An amount whose comma lacks quotation marks pays only the part before it: 1,002,150.00 pays 1.00, 2,150.00€ pays
 2.00, and 1,250 or 12,50 before an empty name pay 1.00 and 12.00.
 

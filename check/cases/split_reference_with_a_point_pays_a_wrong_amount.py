@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """One row of an export has the reference `Rent 01.27;02.27` without quotation marks, before its amount.
 
 Promised (docs/files.md, N29): "a cell that the delimiter has split" refuses a file. What happens: that row is longer

@@ -1,3 +1,4 @@
+# Verdict: holds (F2)
 """After a recovery, `kestrel member add` puts a revoked key back in force, if its first run was interrupted.
 
 Promised (docs/guarantees.md): "A revoked key settles nothing that is ordered after its revocation".

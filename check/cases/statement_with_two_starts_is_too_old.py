@@ -1,3 +1,4 @@
+# Verdict: holds (K6)
 """A statement whose whole period is kept is called too old, because a bound that does not matter lies past retention.
 
 Promised (docs/guarantees.md, promise 4): `too old` is said only of history that retention has taken.

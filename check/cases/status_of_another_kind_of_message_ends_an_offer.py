@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.002 gives the status of a status request (pacs.028) or of a cover (pacs.009), which repeat a payment's UETR.
 
 Promised (CHANGELOG, and the command's own message): "only a credit transfer can be answered". What happens: the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """`status --archiver` is given the address of a rehearsal's archiver, and the cluster itself has none.
 
 Promised (docs/archive.md): `status --archiver` says degraded if it is dead or behind. What happens: the report

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Three voters grow to five and release one. The next voters run 0.2.0, and the released one and the command do not.
 
 Promised (docs/roster.md): `roster change` succeeds once the earlier voters have stored the growth.

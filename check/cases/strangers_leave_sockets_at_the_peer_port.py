@@ -1,3 +1,4 @@
+# Verdict: holds (Z2)
 """Strangers begin a handshake at the peer port, and acknowledge nothing.
 
 Promised (SECURITY.md): what strangers can make a replica's machine hold is bounded.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file begins each row with a name or a reference. One name lacks its closing quotation mark, or two rows have
 ditto marks.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """0.2.0 pays one customer's message, which has a structured reference. Another customer of that bank then makes one
 with the same MsgId, payee and amount, and another reference. This build calls it settled, and pays nothing. So it
 does with a TxId that is used again.

@@ -1,3 +1,4 @@
+# Verdict: fails (found)
 """As thin_line_never_carries_a_file.py, but with the default deadline, and run again as the command advises.
 
 A batch takes 3.5 s of the line, and the deadline is 10 s. What happens: each run first leaves three gateways

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member with a line of 128 kbit/s pays 1,024 names through Python's logbook. That is 90 KB, or 6 s of the line.
 
 Promised (docs/integrating.md, P72, P36): a client never moves "because a reply is slow", and a healthy ledger settles.

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A member with a line of 256 kbit/s sends a file of 3,000 rows, as thin_line_never_carries_a_batch.py does in Python.
 
 The Rust client called each replica silent while its own batch was still leaving, and sent that to the next. With

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A CSV file writes round millions as `1'250,000` and `1'250.000`, as Mexico and Colombia do, and as `1250,000`.
 
 Promised (docs/files.md, P187, N35): "Excess decimals are refused, and so is `1,000`, which could mean two things".

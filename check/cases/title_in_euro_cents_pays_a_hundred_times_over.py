@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A CSV file under the title "Amounts in euro cents" pays 1250 as 1,250.00 EUR. Under "Amounts in cents" it is
 refused.
 

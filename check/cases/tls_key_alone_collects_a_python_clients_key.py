@@ -1,3 +1,4 @@
+# Verdict: holds (S2)
 """One replica's tls.key and tls.pem are enough to collect a member's key from the Python client.
 
 Promised (SECURITY.md): "Only its owner's key takes funds out of an account." The attacker has a certificate that

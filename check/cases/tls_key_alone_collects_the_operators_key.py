@@ -1,3 +1,4 @@
+# Verdict: holds (S2)
 """One replica's tls.key and tls.pem must not be enough to collect the operator's key at the client port.
 
 Promised (SECURITY.md): "Only its owner's key takes funds out of an account." The attacker has a certificate that

@@ -1,3 +1,4 @@
+# Verdict: holds (S2)
 """Whoever has one replica's tls.key and tls.pem, and nothing else, issues money in the operator's name and takes a
 member's.
 

@@ -1,3 +1,4 @@
+# Verdict: holds (S2)
 """One replica's tls.key and tls.pem must not be enough to read members' payments on the path for datagrams.
 
 Promised (SECURITY.md): the network can "read, drop, delay, repeat and alter packets", and is trusted with nothing. The

@@ -1,3 +1,4 @@
+# Verdict: holds (L9)
 """Three replicas are killed, and the others give a final answer that is not true.
 
 Promised: killing a replica "may cost time, never a right answer" (README.md, promise 6), and "a retry is told the first

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.008 is settled under its TxId. The next day it is exported again, with a UETR, a new MsgId and a new date.
 
 Promised (docs/files.md, P188): for "a `TxId` again, with other parties, another text or another date" the command

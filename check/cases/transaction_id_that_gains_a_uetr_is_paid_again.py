@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A pacs.008 pays a TxId. That transaction is sent again in a new message, by a gateway that adds a UETR.
 
 Promised (docs/files.md, P188): each TxId without a UETR has a claim of its own, and a TxId that comes again is not

@@ -1,3 +1,4 @@
+# Verdict: holds (whole-answers)
 """A statement whose older history is gone, and a list of a client's highest ranges, must say what they leave out."""
 
 import json

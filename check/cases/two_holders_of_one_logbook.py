@@ -1,3 +1,4 @@
+# Verdict: holds (W3)
 """Two holders of one logbook go unnoticed.
 
 Promised: a logbook "gives that name the same number ever after. A client number belongs to one file for ever"

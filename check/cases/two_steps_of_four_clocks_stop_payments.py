@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Four of seven wall clocks step ahead by 13 hours, twice. The other three stay right, and no replica restarts.
 
 Promised (docs/guarantees.md): while four clocks agree on a date that is over a day ahead, payments "go on if one clock

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A `kestrel transfer` settles, but its answer is lost and it exits with 5. The cluster is restored from a backup that
 holds the payment, and the same user repeats the command on the same machine.
 

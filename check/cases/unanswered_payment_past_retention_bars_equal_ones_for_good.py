@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A `kestrel transfer` settles, but cannot show that. When the next equal payment is due, the floor has passed it.
 
 Promised (docs/integrating.md, CHANGELOG): the equal command "gives the options that finish the first". What happens:

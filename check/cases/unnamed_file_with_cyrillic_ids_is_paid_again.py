@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """A CSV file with a Cyrillic id is paid without --message-id. It is saved as Windows-1251, and is sent again.
 
 Promised (docs/files.md): "the same rows, however the file was saved" pay only "those that are unpaid".

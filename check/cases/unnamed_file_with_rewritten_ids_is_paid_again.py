@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """CSV with ids is paid without --message-id. It is sent again once saving has changed an id's case or encoding.
 
 Promised (P188): a file that is sent again pays nothing twice. Such a file has no claim. The control names it.

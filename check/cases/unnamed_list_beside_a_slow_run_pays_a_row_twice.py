@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """A CSV file with no message id has row numbers as ids, and its run hangs. A renumbered copy is sent meanwhile.
 
 What happens: no claim links the two, and both pay the last row. With --control the first run has ended by then.

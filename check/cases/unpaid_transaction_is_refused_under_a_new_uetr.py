@@ -1,3 +1,4 @@
+# Verdict: holds (files)
 """A pacs.008 uses a TxId again, is not paid, and is told to use ids that were never used. With a new UETR it is
 refused as changed, although nothing of it was ever sent.
 

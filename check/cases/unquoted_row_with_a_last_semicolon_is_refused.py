@@ -1,3 +1,4 @@
+# Verdict: fails (files)
 """A file has one row, without quotation marks, that ends in a semicolon.
 
 What happens: it has the bytes of a row whose name was split, and is refused. The control has two rows.

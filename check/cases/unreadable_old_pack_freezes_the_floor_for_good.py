@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """One pack below the newest snapshot cannot be read until it is written anew. Every replica keeps its blocks.
 
 Promised: the archiver "replaces a bad copy from a sound one, or from the cluster if the replicas still keep those

@@ -1,3 +1,4 @@
+# Verdict: holds (L8)
 """A sector of the history that gives EIO is never mended or counted, even after members have run into it.
 
 Promised: a replica "that finds a block damaged, fetches what it lacks" (docs/backup.md), and `kestrel status` says

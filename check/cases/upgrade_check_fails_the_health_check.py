@@ -1,3 +1,4 @@
+# Verdict: holds (upgrade-check)
 """A replica that is checking its history after an upgrade looks dead, and each restart begins the check again.
 
 Promised (docs/runbooks.md, "Watching"): `/healthz` says that "the process works: restart it if not". The first start

@@ -1,3 +1,4 @@
+# Verdict: holds (upgrade)
 """Follows the upgrade guide from the real program of release 0.2.0, while members pay by number and by id.
 
 Each replica is upgraded in turn, one is rolled back, and each release rebuilds an empty disk from the other. Then the

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """The bucket loses the object that lists the archive's first snapshot. Its parts stay.
 
 Promised (docs/archive.md): the loss of a snapshot from every copy raises an alarm, and `archive scrub` "exits with 0

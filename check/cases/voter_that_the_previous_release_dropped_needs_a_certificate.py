@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """Release 0.2.0 releases a voter and drops it. After the upgrade, the operator replaces the authority.
 
 docs/runbooks.md: `retire-authorities` refuses only until every replica is certified anew. The dropped voter is not in

@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A whole CSV file with no last line break ends in the ids INV-2027-001A, INV-2027-001B and INV-2027-002.
 
 Promised (docs/files.md): only a file that is cut short is refused. What happens: without its hyphens, `2027-001` passes

@@ -1,3 +1,4 @@
+# Verdict: holds (H12)
 """A machine boots with its clock three years ahead, until its time service corrects it. Its replica stays down.
 
 Promised (docs/guarantees.md): "A wrong or jumping wall clock | three | nothing while four right ones are in touch".

@@ -1,3 +1,4 @@
+# Verdict: holds (L4)
 """A majority of the clocks is a year ahead for a few seconds, as when a common time source errs. Then they are right
 again.
 

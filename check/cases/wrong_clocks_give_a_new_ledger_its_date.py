@@ -1,3 +1,4 @@
+# Verdict: holds (known)
 """K35. As wrong_clocks_carry_the_date_ahead_unconfirmed.py, with --first."""
 
 import runpy

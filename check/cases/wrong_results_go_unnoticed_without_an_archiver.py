@@ -1,3 +1,4 @@
+# Verdict: fails (known)
 """A faulty release certifies other results, and is rolled back after a snapshot has passed them. No archiver runs.
 
 Hoped for: a replica stops, or `kestrel status` tells of it. What happens: the cluster is called healthy.

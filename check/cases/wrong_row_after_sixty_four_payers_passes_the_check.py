@@ -1,3 +1,4 @@
+# Verdict: holds (found)
 """A bank's file debits 70 of its customers' accounts. The last row is in a currency that its account does not hold.
 
 Promised (docs/files.md): `file send` "checks a whole file, and then pays it", and "The paying account must hold" the

@@ -1,3 +1,4 @@
+# Verdict: holds (K5)
 """Some wrong settings stop a replica with the code and the advice for a failing disk, or for a port that is taken.
 
 Promised (docs/reference.md, Settings): "A mistake stops it with the key's name and the remedy", and the code is 78.
