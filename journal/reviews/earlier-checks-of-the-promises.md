@@ -41,7 +41,7 @@ The audit's 72 cases ran unchanged: 60 held, 8 showed their bug (H4, H7 twice, S
   It is turned away under the new version's number too. Two cases that a review wrote against the first fix of L1 hold.
 
 Of 22 further cases, each aimed at some promises, 18 held. The others are in the rows of P21, P50 and P73, but for one whose history outlasted its `retention_days`, as L4's fix allows.
-With one more restart it dropped that history, and showed P78. Six cases from reviews of the fixes, and six of [`cases/`](../../check/cases/expected.txt) that are expected to fail, gave the rest. Only the cases in `cases/` are in this repository.
+With one more restart it dropped that history, and showed P78. Six cases from reviews of the fixes, and six of [`cases/`](../../check/cases) that are expected to fail, gave the rest. Only the cases in `cases/` are in this repository.
 
 ## The check of 47b0503
 
