@@ -21,12 +21,15 @@ import tempfile
 import threading
 import time
 import urllib.request
+import uuid
 from pathlib import Path
 
 KESTREL = Path("target/release/kestrel").resolve()
 HERE = Path(__file__).parent
 PORT = int(os.environ.get("PORT", 11000))
 RULES = os.environ.get("RULES")  # Those of a new ledger, if they are not to be the newest.
+TRIAL_RULES = "9999"  # They refuse an amount of 1, and their table of ids is small enough to fill.
+TRIAL_ID_ROWS = 1024
 PATIENCE_S = 60
 PASSING = ("overloaded", "catching_up", "stalled")
 signal.signal(signal.SIGTERM, lambda *_: exit(143))
@@ -36,7 +39,7 @@ class Cluster:
     def __init__(self, replicas=7, port=PORT, sets=(), accounts=5, init=(), signed: bool = False):
         self.home = Path(tempfile.mkdtemp())
         self.dir, self.port, self.replicas, self.running = self.home / "cluster", port, replicas, {}
-        self.sets = list(sets)
+        self.sets = list(sets) + ["execution.trial_rules=true"] * (RULES == TRIAL_RULES)
         self.token = 0  # The checked token of the last answer.
         self.memory = Path(tempfile.mkdtemp(dir="/dev/shm"))  # A boot marker is believed only on a tmpfs.
         atexit.register(self.end)
@@ -44,7 +47,7 @@ class Cluster:
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
         init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
         init += [] if signed else ["--bearer-only"]
-        init += ["--rules", RULES] if RULES else []
+        init += ["--rules", RULES] if RULES and RULES != TRIAL_RULES else []
         subprocess.run(
             [KESTREL, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
         )
@@ -63,7 +66,38 @@ class Cluster:
             raise
         assert not is_restored or self.cli("open", "--dir", self.dir)[0] == 0
         assert self.ready(*range(self.replicas)), "the new cluster does not serve"
+        if RULES == TRIAL_RULES and not is_restored:
+            self.activate_the_trial_rules()
         return self
+
+    def activate_the_trial_rules(self):
+        """A replica whose heartbeat is late counts as down, so the operator may have to ask again."""
+        deadline = time.time() + PATIENCE_S
+        while True:
+            command, order = ["rules", "activate", TRIAL_RULES], self.home / f"{uuid.uuid4()}.order"
+            if approvers := sorted(self.dir.glob("approvers/approver-*.key")):
+                assert self.cli(*command, "--propose", order)[0] == 0
+                for key in approvers:
+                    self.cli("order", "approve", order, "--key", key)
+                command = ["order", "submit", order]
+            code, said = self.cli(*command)
+            if code == 0:
+                return
+            assert time.time() < deadline, said
+
+    def fill_the_table_of_ids(self):
+        """Has a ledger of the trial rules forget every id so far. Member 9 pays from 901 to 902."""
+        from kestrel import Client, Profile, Transfer  # Some cases load another release's client, or fork.
+
+        with Client(Profile.load(self.dir / "cluster.toml"), self.key(9).read_text(), deadline_s=PATIENCE_S) as bank:
+            since = self.newest_height()
+            for _ in range(4):
+                payments = [(uuid.uuid4(), Transfer(901, 902, 2)) for _ in range(TRIAL_ID_ROWS // 4)]
+                results = bank.pay_batch(payments, since=since)
+                assert all(getattr(it, "settled", False) for it in results), results
+
+    def newest_height(self):
+        return int(json.loads(self.cli("floor", "show", "--json")[1])["newest"])
 
     def recover(self, *options, stay_closed=False):
         """Runs `kestrel recover` as it advises, and then `kestrel open` unless the cluster is to stay closed."""
@@ -211,7 +245,7 @@ class Cluster:
 
     def raise_floor(self, height=None):
         """Has every replica give up the blocks below this height, or else all but the newest."""
-        height = height or json.loads(self.cli("floor", "show", "--json")[1])["newest"]
+        height = height or self.newest_height()
         code, said = self.cli("floor", "raise", "--to", height, "--yes")
         assert code == 0, said
 

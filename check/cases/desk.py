@@ -11,8 +11,6 @@ from typing import Any
 from cluster import PATIENCE_S, Cluster
 
 OPENING = 100_000_000
-ID_MEMORY_S = 70
-BATCH_SIZE = 500
 PATIENT = f"--deadline-ms {PATIENCE_S * 1_000}"
 
 
@@ -61,29 +59,13 @@ class Desk(Cluster):
         assert self.ready(*ids)
 
     def forget_history(self, height: str) -> None:
-        """Raises the floor to this height, once a table of rules 2 would have forgotten the ids below it."""
-        self.outlast_the_table_of_ids()
+        """Raises the floor to this height, once the table of the trial rules has forgotten the ids below it."""
+        self.fill_the_table_of_ids()
         self.raise_floor(height)
-
-    def outlast_the_table_of_ids(self) -> None:
-        """Has a ledger of rules 2 forget every id so far. Its table gives up one old row for each new one.
-
-        Each request has taken at most two rows, one for its id and one for its block.
-        """
-        from kestrel import Client, Profile, Transfer  # Some cases load another release's client, or fork.
-
-        time.sleep(ID_MEMORY_S)
-        since = int(self.next_height())
-        requests = max(it["requests_total"] for it in self.status()["replicas"] if it)
-        with Client(Profile.load(self.dir / "cluster.toml"), self.key(9).read_text(), deadline_s=PATIENCE_S) as bank:
-            for left in range(2 * requests, 0, -BATCH_SIZE):
-                payments = [(uuid.uuid4(), Transfer(901, 902, 1)) for _ in range(min(left, BATCH_SIZE))]
-                results = bank.pay_batch(payments, since=since)
-                assert not any(isinstance(it, Exception) for it in results), results
 
     def next_height(self) -> str:
         """Makes a block above all that has been sent."""
-        return self.ask("transfer --from 901 --to 902 --amount 1", 9)["height"]
+        return self.ask("transfer --from 901 --to 902 --amount 2", 9)["height"]
 
 
 def place(answer: dict[str, Any]) -> str:

@@ -8,9 +8,7 @@ the first rules only at its start. With --control it keeps its disk.
 
 import os
 import shutil
-import time
 
-from desk import ID_MEMORY_S
 from disks_kit import CONTROL, OLD, Site, verdict, wait_for
 
 site = Site(OLD, sets=["storage.retention_mib=1", "storage.snapshot_interval_blocks=32"]).found()
@@ -23,14 +21,14 @@ site.pay_by_id(1)
 site.run("backup", "--out", "backup")
 site.restore("backup")
 site.reboot(*site.all)
+site.sets.append("execution.trial_rules=true")
 site.found(is_restored=True)
+site.activate_the_trial_rules()
 site.stop(1)
 if not CONTROL:
     shutil.rmtree(site.data(1))
 site.start(1)
-time.sleep(ID_MEMORY_S + 10)
-for _ in range(5):  # The ledger's own table forgets old ids only as it takes new ones.
-    site.pay_by_id(5)
+site.fill_the_table_of_ids()
 wait_for(lambda: site.status().get("health") == "healthy", "the cluster is healthy")
 ends = [site.pay_by_id(1, at)["answers"][0]["verdict"] for at in site.all]
 verdict("too_old" in ends and f"the gateways of a healthy cluster answer new ids with {ends}")

@@ -1,5 +1,5 @@
 # Verdict: holds (P188)
-# Verdict under rules 2: holds (P188)
+# Verdict under rules 9999: holds (P188)
 """A member whose clock is an hour ahead dates a file by it, pays it, and sends it again once it is past retention.
 
 Promised (docs/files.md): a file that is sent again with the same `--created` pays nothing twice.

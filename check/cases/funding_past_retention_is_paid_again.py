@@ -1,5 +1,5 @@
 # Verdict: holds (E20)
-# Verdict under rules 2: holds (E20)
+# Verdict under rules 9999: holds (E20)
 """An issue and a withdrawal are run again under their references, once the floor has passed their first runs.
 
 Hoped for: each moves money once, or is refused as too old.

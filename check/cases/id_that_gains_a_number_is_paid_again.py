@@ -1,5 +1,5 @@
 # Verdict: holds (found)
-# Verdict under rules 2: fails (found)
+# Verdict under rules 9999: fails (found)
 """One process pays an id. Another sends that id with a number, and is told of the first payment. It repeats that
 very request once the payment is past retention.
 
@@ -15,7 +15,7 @@ bare = f"transfer --from 101 --to 201 --amount 700 --id {new_id()}"
 numbered = f"{bare} --client 5 --seq 1"
 first = site.ask(numbered if IS_CONTROL else bare, 1)
 assert site.ask(numbered, 1)["height"] == first["height"]
-site.outlast_the_table_of_ids()
+site.fill_the_table_of_ids()
 site.raise_floor(site.next_height())
 until("the floor", lambda: site.api(0, "/v1/feed?from_earliest=true")["next"]["height"] != "1")
 site.attempt(numbered, 1)

@@ -1,5 +1,5 @@
 # Verdict: holds (known)
-# Verdict under rules 2: fails (known)
+# Verdict under rules 9999: fails (known)
 """A payment with an id and a number passes retention. It is sent again with that id, another number and no `since`.
 
 Promised (docs/payment-ids.md): an id is paid at most once, whichever process sends it.
@@ -12,7 +12,7 @@ from known_kit import IS_CONTROL, Site, new_id, until, verdict
 site = Site(replicas=1).open()
 line = f"transfer --from 101 --to 201 --amount 7 --id {new_id()} --seq 1 --client"
 site.ask(f"{line} 5", 1)
-site.outlast_the_table_of_ids()
+site.fill_the_table_of_ids()
 if not IS_CONTROL:
     site.raise_floor(floor := site.next_height())
     until("the floor", lambda: site.api(0, "/v1/feed?from_earliest=true")["next"]["height"] == floor)

@@ -1,5 +1,5 @@
 # Verdict: holds (known)
-# Verdict under rules 2: holds (known)
+# Verdict under rules 9999: holds (known)
 """The operator is told beforehand who sends ids without `since`, and a caller with no state can pay past retention.
 
 `status` must warn, and the metrics and `floor raise` must name the member.
@@ -33,14 +33,14 @@ def is_counted(replica):
 
 
 assert bank.pay(*old, since=start if IS_CONTROL else None).settled
-site.ask("transfer --from 301 --to 401 --amount 1", 3)  # Its id comes with a number.
+site.ask("transfer --from 301 --to 401 --amount 2", 3)  # Its id comes with a number.
 until("status to warn", lambda: site.status()["ids_lack_since"] != IS_CONTROL)
 assert not any("members_without_since" in it for it in site.status()["replicas"] if it), "a page with no key names them"
 until("the metric", lambda: any(map(is_counted, range(3))) != IS_CONTROL)
 line = f"floor raise --to {site.next_height()}"
 until("the warning", lambda: ("without `since`: 1." in site.run(line, exits=1)) != IS_CONTROL)
 
-site.outlast_the_table_of_ids()
+site.fill_the_table_of_ids()
 site.raise_floor(floor := site.next_height())
 for replica in range(3):
     until("the floor", lambda at=replica: site.api(at, "/v1/feed?from_earliest=true")["next"]["height"] == floor)

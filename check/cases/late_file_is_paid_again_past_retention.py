@@ -1,5 +1,5 @@
 # Verdict: holds (files)
-# Verdict under rules 2: holds (files)
+# Verdict under rules 9999: holds (files)
 """K17. A file is paid with --late, and the same command is run again once that run is past retention.
 
 Promised (`kestrel file send --help`): "It is safe to run this again, from any machine."
@@ -14,7 +14,5 @@ office.raise_floor(office.next_height())
 office.sent(*run)
 assert "sent before" in office.sent(*run)
 office.forget_history(office.next_height())
-# The ledger forgets old ids only as it takes new ones.
-office.sent("other.csv", "from,to,amount\n" + "901,902,0.01\n" * 10_000, 9, "--message-id other --late")
 office.send(*run)
 verdict(office.gained(201) != 7 and f"a file of 7 has paid {office.gained(201)}")

@@ -1,5 +1,5 @@
 # Verdict: holds (files)
-# Verdict under rules 2: holds (files)
+# Verdict under rules 9999: holds (files)
 """A CSV file with ids and no --message-id is paid with --late. Once that run is past retention, it is sent with --late
 again, with rows added below, and its first row is paid again.
 
@@ -15,7 +15,5 @@ options = "--created 2020-01-01 --late"
 office.raise_floor(office.next_height())
 office.sent("wages.csv", table, 1, options)
 office.forget_history(office.next_height())
-# The ledger forgets old ids only as it takes new ones.
-office.sent("other.csv", "from,to,amount\n" + "901,902,0.01\n" * 10_000, 9, "--message-id other --late")
 office.send("wages.csv", table + "".join(f"101,202,0.01,n{nth}\n" for nth in range(0 if CONTROL else 30)), 1, options)
 verdict(office.gained(201) != 7 and f"a row of 7 has paid {office.gained(201)}")

@@ -1,5 +1,5 @@
 # Verdict: holds (found)
-# Verdict under rules 2: holds (found)
+# Verdict under rules 9999: holds (found)
 """A payment is made with an id and a height as its `since`. A restore loses it, with a few blocks before it.
 
 docs/payment-ids.md: "Send those payments again under the same ids". That height is now above the ledger, so the gateway
@@ -19,7 +19,7 @@ class Restorable(Operator, Site):
 desk = Restorable(replicas=1).open()
 early = desk.next_height()
 desk.run("backup --out backup")
-late = [desk.pay(0, seq, 1) for seq in range(1, 100)][-1]["height"]
+late = [desk.pay(0, seq, 2) for seq in range(1, 100)][-1]["height"]
 payment = transfer(101, 201, 700, payment_id=new_id(), since=early if IS_CONTROL else late)
 first = payment | {"timeline": desk.api(0, "/v1/clients/1")["timeline"]}
 assert desk.api(0, "/v1/transfers", first)["verdict"] == "settled"
@@ -31,7 +31,7 @@ if "save the last height that it kept" in answer.get("detail", ""):
 if desk.gained(201) != 700:
     verdict(f"the lost payment is {answer.get('code')}: {answer.get('detail')}")
 
-desk.outlast_the_table_of_ids()
+desk.fill_the_table_of_ids()
 while int(desk.next_height()) <= int(late):
     pass
 print(repeat := desk.api(0, "/v1/transfers", payment), stale := desk.api(0, "/v1/transfers", first))

@@ -1,29 +1,24 @@
-# Verdict: fails (found)
-"""K22 under rules 2: as `offer_is_made_again_as_it_ends`, but each repeat has an unused number.
+# Verdict: holds (found)
+# Verdict under rules 9999: holds (found)
+"""K22. As `offer_is_made_again_as_it_ends`, but each repeat has an unused number.
 
-docs/payment-ids.md: while an offer is open, or its end is retained, "a repeat is too old and never new". What happens:
-a repeat that races the acceptance is a new offer, and is paid again. With --control rules 3 are activated first.
+docs/payment-ids.md: while an offer is open, or its end is retained, "a repeat is too old and never new". Under rules 2,
+a repeat that races the acceptance is a new offer, and is paid again.
 """
 
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from desk import ID_MEMORY_S
 from rules_kit import Books, new_id, transfer, verdict
 
 OFFERS, AMOUNT = 40, 1000
-books = Books(init=["--rules", "2"]).found()
+books = Books().found()
 offers = [
     {"payment_id": new_id(), "offer": {"transfer": transfer(101, 201, AMOUNT), "lifetime_ms": 3_600_000}}
     for _ in range(OFFERS)
 ]
 books.settle(1, *offers)
-time.sleep(ID_MEMORY_S)
-# The ledger's own table forgets old ids only as it takes new ones.
-books.settle(3, *({"payment_id": new_id(), "transfer": transfer(301, 401, 1)} for _ in range(2 * OFFERS)))
-if "--control" in sys.argv:
-    assert books.cli("rules", "activate", 3)[0] == 0
+books.fill_the_table_of_ids()
 books.forget_all_so_far()
 assert books.batch(1, offers[0])[0]["verdict"] == "too_old"
 

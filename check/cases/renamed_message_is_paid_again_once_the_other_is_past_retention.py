@@ -1,5 +1,5 @@
 # Verdict: holds (files)
-# Verdict under rules 2: holds (files)
+# Verdict under rules 9999: holds (files)
 """A second customer's message is paid under --message-id. The first customer's then passes retention. The second is
 sent with a row added, is told that it "needs no new name" and to give that of its first run "or none", and with
 none is paid again.
@@ -21,8 +21,6 @@ time.sleep(7)  # A message is dated five seconds back.
 first, longer = (pain_001("1", iban(103), "ALPHDEFF", it) for it in (rows[:1], rows))
 office.sent("file", first, 1, "--message-id second-1")
 office.forget_history(early if CONTROL else late)
-# The ledger forgets old ids only as it takes new ones.
-office.sent("other.csv", "from,to,amount\n" + "901,902,0.01\n" * 10_000, 9, "--message-id other --late")
 if "or none" in office.send("file", longer, 1, "--message-id second-1")[1]:
     office.send("file", longer, 1)
 verdict(office.gained(103) != -200 and f"a file of 200 has taken {-office.gained(103)}")

@@ -1,5 +1,5 @@
 # Verdict: holds (P39 P102 P134 P199)
-# Verdict under rules 2: holds (P39 P102 P134 P199)
+# Verdict under rules 9999: holds (P39 P102 P134 P199)
 """Two voters sleep through a change of the voters, a close and a raised floor. One of them loses its disk.
 
 Each must fetch a snapshot of an epoch that it has never seen, and then help to carry on every hold, offer, return and
@@ -21,7 +21,7 @@ desk = Desk(signed=True, sets=["storage.retention_mib=1", "storage.snapshot_inte
 run, ask, gained = desk.run, desk.ask, desk.gained
 shutil.copy(desk.dir / "cluster.toml", "founding.toml")
 paid, offered = uuid.uuid4(), uuid.uuid4()
-Path("wages.csv").write_text("from,to,amount\n101,401,0.01\n101,401,0.02\n")
+Path("wages.csv").write_text("from,to,amount\n101,401,0.02\n101,401,0.03\n")
 wages = f"file send wages.csv --message-id a {PATIENT}"
 dated_wages = f"{wages} --created {datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"
 repeated = [
@@ -52,7 +52,7 @@ assert ask(f"receipt {place(first)}", 1)
 run(f"account freeze 101 {archiver}", exits=1)
 run(f"transfer --from 101 --to 201 --amount 1 {archiver}", exits=1)
 run("backup --out monday")
-Path("filler.csv").write_text("from,to,amount,reference\n" + "".join(f"901,902,0.01,{n}\n" for n in range(20_000)))
+Path("filler.csv").write_text("from,to,amount,reference\n" + "".join(f"901,902,0.02,{n}\n" for n in range(20_000)))
 for name in "abc":
     run(f"file send filler.csv --message-id {name} {PATIENT}", 9)
 height = desk.next_height()
@@ -87,9 +87,9 @@ ask(f"offer accept {offered} --payer 1", 2)
 assert ask(repeated[2], 1, exits=5)["verdict"] == "too_old"
 assert "order-9" in str(ask(f"receipt {place(ask('hold confirm 1', 1))}", 2))
 ask("day close 2020-01-01", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 409", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 408")
-assert [gained(it) for it in (201, 202, 203, 204, 205, 301, 401)] == [400, 5, 70, 40, 4, 50, 3]
+ask("day settle 2020-01-01 --member 1 --paid 411", exits=3)
+ask("day settle 2020-01-01 --member 1 --paid 410")
+assert [gained(it) for it in (201, 202, 203, 204, 205, 301, 401)] == [400, 5, 70, 40, 4, 50, 5]
 
 assert "cannot rise" in run(archive, exits=1)
 desk.stop(*desk.running)

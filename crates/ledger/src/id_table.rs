@@ -23,6 +23,11 @@ use crate::{
 /// By this long after a block, every creation time in it is too old to be accepted again.
 const KEPT_US: u64 = (PAYMENT_AGE_MAX.as_micros() + PAYMENT_LEAD_MAX.as_micros()) as u64;
 
+/// The most rows that the table grows to. Under the trial rules a test can fill it.
+pub(crate) fn rows_max(rules: RulesVersion) -> usize {
+    if rules == RulesVersion::TRIAL { 1024 } else { ID_ROWS_MAX }
+}
+
 /// Stands for the payer in a marker.
 const MARKER: Slot = Slot::MAX;
 

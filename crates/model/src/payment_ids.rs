@@ -70,7 +70,8 @@ impl Model {
     /// Takes the slot of the oldest entry if that may go, and otherwise a new one.
     fn enqueue(&mut self, entry: Remembered) {
         let (queue, window) = (&mut self.payment_ids, &mut self.globals.payment_ids);
-        let is_full = queue.len() >= 1 << 25;
+        let rows_max = if self.header.rules == RulesVersion::TRIAL { 1 << 10 } else { 1 << 25 };
+        let is_full = queue.len() >= rows_max;
         let gone = queue.pop_front_if(|(_, oldest)| match oldest {
             Remembered::Block(_, date) => {
                 is_full

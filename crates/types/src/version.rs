@@ -31,7 +31,8 @@ impl RulesVersion {
     pub const NEWEST: Self = Self::V4;
 
     /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, except
-    /// that a transfer of one minor unit is refused. A replica runs them only if configured to.
+    /// that a transfer of one minor unit is refused, and that the table of payment ids is full at
+    /// 1,024 rows. A replica runs them only if configured to.
     pub const TRIAL: Self = Self(9999);
 }
 

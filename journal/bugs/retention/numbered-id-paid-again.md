@@ -28,4 +28,4 @@ Once both the table and the history have lost an id, nothing tells its repeat un
 ## Test
 
 [`id_that_gains_a_number_is_paid_again`](../../../check/cases/id_that_gains_a_number_is_paid_again.py), [`id_under_a_second_number_is_paid_again`](../../../check/cases/id_under_a_second_number_is_paid_again.py),
-[`previous_release_cannot_return_past_retention`](../../../check/cases/previous_release_cannot_return_past_retention.py), `under_rules_3_an_id_is_remembered_whatever_its_age_and_its_number`, `under_rules_3_the_table_forgets_only_when_it_is_full`.
+`under_rules_3_an_id_is_remembered_whatever_its_age_and_its_number`, `under_rules_3_the_table_forgets_only_when_it_is_full`.

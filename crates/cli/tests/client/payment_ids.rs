@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::{join_all, try_join_all};
 use kestrel_client::{Client, Error, Freshness::Linearizable, PaymentSearch};
-use kestrel_lab::cluster::{Cluster, Spec};
+use kestrel_lab::cluster::{Cluster, Spec, eventually};
 use kestrel_types::*;
 
 use crate::{
@@ -23,21 +23,28 @@ async fn paid(bank: &Client) -> i64 {
     FUNDS - bank.balance(PAYER, Linearizable).await.unwrap().balance.0
 }
 
-/// After a minute a ledger of rules 2 forgets, and only the gateways' searches stop a second payment.
+/// The table of the trial rules soon forgets, and then only the gateways' searches stop a second payment.
 #[tokio::test]
 async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
-    let cluster = Cluster::launch(Spec { rules: Some(RulesVersion::V2), ..spec(3) }).await.unwrap();
+    let cluster = Cluster::launch(spec(3).set("execution.trial_rules=true")).await.unwrap();
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    // A replica whose heartbeat is late counts as down, so the operator may have to ask again.
+    let activates = || async {
+        let activate = Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [].into() };
+        let activate = operator.sender().await.ok()?.number(Operation::Admin(activate.into()));
+        (activate.send().await.ok()?.outcome == Outcome::Settled).then_some(())
+    };
+    eventually(activates).await.unwrap();
     let clients = [(); 3].map(|()| cluster.client(BANK).unwrap());
     let payroll = |bank: &Client, first| {
-        try_join_all((first..first + 300).map(|nth| bank.pay(id(nth), pay(1))))
+        try_join_all((first..first + 300).map(|nth| bank.pay(id(nth), pay(2))))
     };
     let runs = try_join_all(clients.iter().map(|bank| payroll(bank, 0))).await.unwrap();
     assert!(runs.iter().all(|run| *run == runs[0]));
     let bank = &clients[0];
-    assert_eq!(paid(bank).await, 300);
+    assert_eq!(paid(bank).await, 600);
 
-    tokio::time::sleep(Duration::from_secs(62)).await;
-    for first in [1000, 2000, 3000] {
+    for first in [1000, 2000, 3000, 4000] {
         payroll(bank, first).await.unwrap();
     }
     let [restarted, emptied] = [1, 2].map(ReplicaId);
@@ -49,7 +56,7 @@ async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
     cluster.start(emptied).unwrap();
     cluster.whole().await.unwrap();
     for gateway in cluster.ids() {
-        let again = (0..300).map(|nth| (nth, 1)).chain([(0, 2)]);
+        let again = (0..300).map(|nth| (nth, 2)).chain([(0, 3)]);
         let again = again
             .map(|(nth, amount)| Request { seq: Seq(0), operation: pay(amount).with_id(id(nth)) });
         let answers = cluster
@@ -61,19 +68,19 @@ async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
         let first = runs[0].iter().map(|it| Answer::Final(it.outcome, it.place));
         assert_eq!(answers, Vec::from_iter(first.chain([Answer::Conflict])));
     }
-    assert_eq!(paid(bank).await, 1200);
+    assert_eq!(paid(bank).await, 3000);
 
     // Past retention it is unknown, and never unpaid.
-    let floor = bank.pay(id(9000), pay(1)).await.unwrap().place.height;
+    let floor = bank.pay(id(9000), pay(2)).await.unwrap().place.height;
     cluster.raise_floor(floor).await.unwrap();
     assert_eq!(bank.payment(id(0), Linearizable).await, Err(Error::TooOld));
-    assert_eq!(bank.pay_in(bank.timeline(), Height(0), id(0), pay(1)).await, Err(Error::TooOld));
-    let new = bank.pay_in(bank.timeline(), floor.previous(), id(9001), pay(1)).await.unwrap();
-    assert_eq!((new.outcome, paid(bank).await), (Outcome::Settled, 1202));
-    assert_eq!(bank.pay(id(0), pay(1)).await, Err(Error::TooOld));
+    assert_eq!(bank.pay_in(bank.timeline(), Height(0), id(0), pay(2)).await, Err(Error::TooOld));
+    let new = bank.pay_in(bank.timeline(), floor.previous(), id(9001), pay(2)).await.unwrap();
+    assert_eq!((new.outcome, paid(bank).await), (Outcome::Settled, 3004));
+    assert_eq!(bank.pay(id(0), pay(2)).await, Err(Error::TooOld));
     // This shows that the ledger had forgotten ids.
-    assert_eq!(bank.pay(id(9002), pay(1)).await, Err(Error::TooOld));
-    assert_eq!(paid(bank).await, 1202);
+    assert_eq!(bank.pay(id(9002), pay(2)).await, Err(Error::TooOld));
+    assert_eq!(paid(bank).await, 3004);
 }
 
 #[tokio::test]

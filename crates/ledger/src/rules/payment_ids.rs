@@ -7,13 +7,12 @@
 //! payment that the table can have forgotten.
 
 use kestrel_types::{
-    Batch, Effect, ID_ROWS_MAX, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request,
-    RulesVersion,
+    Batch, Effect, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request, RulesVersion,
 };
 
 use super::Rules;
 use crate::{
-    id_table::{IdKey, IdQueue, PAYING_OPERATOR},
+    id_table::{IdKey, IdQueue, PAYING_OPERATOR, rows_max},
     storage::{BURST, Slot},
 };
 
@@ -100,7 +99,7 @@ impl Rules<'_> {
     #[inline]
     pub(super) fn remember_id(&mut self, key: IdKey) {
         let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
-        IdQueue { table, window, rows_max: ID_ROWS_MAX, rules: self.version }.remember(
+        IdQueue { table, window, rows_max: rows_max(self.version), rules: self.version }.remember(
             key,
             self.height,
             self.now,

@@ -82,6 +82,27 @@ fn ids_agree_with_the_model_through_jumps_rollbacks_and_restores() {
     assert_eq!(seeds_that_forget(RulesVersion::V3), 0);
 }
 
+#[test]
+fn the_table_of_the_trial_rules_is_full_at_1024_rows() {
+    let (_, mut ledger, mut model) = start_under(RulesVersion::TRIAL, 0, SMALL, 1);
+    // Each block takes 128 rows, one of them for its marker.
+    for height in 1..=20 {
+        let request = |nth: u64| {
+            let id = PaymentId::from_name(&format!("{height} {nth}"));
+            Request { seq: Seq(0), operation: Operation::Release(HoldId(1)).with_id(id) }
+        };
+        let batch = Batch {
+            client: ClientId { member: MemberId(1), number: 0 },
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: (1..128).map(request).collect(),
+            annex: Annex { absent_through: Height(height - 1), ..Annex::default() },
+        };
+        model.check(&ledger.execute(&[block(Height(height), date(100), &[batch])])[0]);
+        assert_eq!(model.globals.payment_ids.forgotten_through, Height(height.saturating_sub(8)));
+    }
+}
+
 /// Compares the ledger with the model on 40 seeds, and counts those in which the table forgets an id.
 fn seeds_that_forget(rules: RulesVersion) -> u32 {
     let (mut seen, mut forgetful) = (hashbrown::HashSet::new(), 0);
