@@ -30,6 +30,7 @@ PORT = int(os.environ.get("PORT", 11000))
 RULES = os.environ.get("RULES")  # Those of a new ledger, if they are not to be the newest.
 TRIAL_RULES = "9999"  # They refuse an amount of 1, and their table of ids is small enough to fill.
 TRIAL_ID_ROWS = 1024
+PAYMENT_LEAD_S = 15
 PATIENCE_S = 60
 PASSING = ("overloaded", "catching_up", "stalled")
 signal.signal(signal.SIGTERM, lambda *_: exit(143))
@@ -86,15 +87,23 @@ class Cluster:
             assert time.time() < deadline, said
 
     def fill_the_table_of_ids(self):
-        """Has a ledger of the trial rules forget every id so far. Member 9 pays from 901 to 902."""
-        from kestrel import Client, Profile, Transfer  # Some cases load another release's client, or fork.
+        """Has a ledger of the trial rules forget every id so far. Member 9 pays from 901 to 902.
 
-        with Client(Profile.load(self.dir / "cluster.toml"), self.key(9).read_text(), deadline_s=PATIENCE_S) as bank:
+        A signed payment is mistimed unless it is 15 s younger than all that the table forgets, so those cost time.
+        """
+        from kestrel import Client, Profile, Transfer, Unknown  # Some cases load another release's client, or fork.
+
+        key, deadline = self.key(9).read_text(), time.time() + PATIENCE_S
+        payments = [(uuid.uuid4(), Transfer(901, 902, 2)) for _ in range(TRIAL_ID_ROWS)]
+        with Client(Profile.load(self.dir / "cluster.toml"), key, deadline_s=PATIENCE_S) as bank:
             since = self.newest_height()
-            for _ in range(4):
-                payments = [(uuid.uuid4(), Transfer(901, 902, 2)) for _ in range(TRIAL_ID_ROWS // 4)]
-                results = bank.pay_batch(payments, since=since)
-                assert all(getattr(it, "settled", False) for it in results), results
+            while payments:
+                ends = bank.pay_batch(payments, since=since)
+                assert all(isinstance(it, Unknown) or it.settled for it in ends) and time.time() < deadline, ends
+                payments = [it for it, end in zip(payments, ends, strict=True) if isinstance(end, Unknown)]
+                time.sleep(bool(payments))
+        if RULES == TRIAL_RULES and key.startswith("kestrel-signing_"):
+            time.sleep(PAYMENT_LEAD_S + 2)
 
     def newest_height(self):
         return int(json.loads(self.cli("floor", "show", "--json")[1])["newest"])

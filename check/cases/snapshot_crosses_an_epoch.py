@@ -16,6 +16,7 @@ from pathlib import Path
 
 from cluster import PATIENCE_S
 from desk import PATIENT, Desk, place
+from kestrel import Client, Profile, Transfer
 
 desk = Desk(signed=True, sets=["storage.retention_mib=1", "storage.snapshot_interval_blocks=10"]).open()
 run, ask, gained = desk.run, desk.ask, desk.gained
@@ -52,9 +53,10 @@ assert ask(f"receipt {place(first)}", 1)
 run(f"account freeze 101 {archiver}", exits=1)
 run(f"transfer --from 101 --to 201 --amount 1 {archiver}", exits=1)
 run("backup --out monday")
-Path("filler.csv").write_text("from,to,amount,reference\n" + "".join(f"901,902,0.02,{n}\n" for n in range(20_000)))
-for name in "abc":
-    run(f"file send filler.csv --message-id {name} {PATIENT}", 9)
+with Client(Profile.load(desk.dir / "cluster.toml"), desk.key(9).read_text(), deadline_s=PATIENCE_S) as filler:
+    for first_seq in range(1, 60_000, 1000):
+        batch = [(seq, Transfer(901, 902, 2, f"{seq:026}")) for seq in range(first_seq, first_seq + 1000)]
+        assert all(it.settled for it in filler.submit_batch(1, batch))
 height = desk.next_height()
 run(archive, exits=1)
 desk.forget_history(height)
