@@ -42,6 +42,7 @@ services:
     entrypoint: [tini, --, sh, /compose/init]
     command:
       - --genesis=/compose/accounts.csv
+      - --no-total
       - --hosts=replica-0,replica-1,replica-2,replica-3,replica-4,replica-5,replica-6
     volumes:
       - ./deploy/compose:/compose:ro,z

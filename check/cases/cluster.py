@@ -23,7 +23,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-KESTREL = Path("target/release/kestrel").resolve()
+KESTREL = THIS_BUILD = Path("target/release/kestrel").resolve()
 HERE = Path(__file__).parent
 PORT = int(os.environ.get("PORT", 11000))
 RULES = os.environ.get("RULES")  # Those of a new ledger, if they are not to be the newest.
@@ -43,6 +43,7 @@ class Cluster:
         rows = "".join(f"{m}0{a},{m},100000000\n" for m in range(1, 10) for a in range(1, accounts + 1))
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
         init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
+        init += ["--no-total"] if KESTREL == THIS_BUILD and "--total" not in init else []
         init += [] if signed else ["--bearer-only"]
         init += ["--rules", RULES] if RULES else []
         subprocess.run(

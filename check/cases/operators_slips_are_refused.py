@@ -26,7 +26,8 @@ def becomes_healthy() -> bool:
 # A genesis that is ambiguous, or that could never close a day, creates nothing.
 CURRENCIES = "EUR USD GBP CHF JPY SEK NOK DKK PLN CZK HUF".split()
 crowd = "".join(f"{n + 1},{n // 11 + 1},1,{CURRENCIES[n % 11]}\n" for n in range(100_001))
-for rows, options in ("1,1,5,EUR\n", "--total EUR=6"), ("1,1,5,USD\n2,1,5,\n", ""), ("1,1,5.5,EUR\n", ""), (crowd, ""):
+ambiguous = [(rows, "--no-total") for rows in ("1,1,5,USD\n2,1,5,\n", "1,1,5.5,EUR\n", crowd)]
+for rows, options in ("1,1,5,EUR\n", "--total EUR=6"), ("1,1,5,EUR\n", ""), *ambiguous:
     Path("genesis.csv").write_text("account,member,balance,currency\n" + rows)
     run(f"init --dir other --genesis genesis.csv {options}", exits=1)
     assert not list(Path().glob("other/*"))

@@ -23,6 +23,7 @@ shutil.rmtree(cluster.dir)
 genesis = cluster.home / "accounts.csv"
 subprocess.run([LAB, "bench", *SHAPE, "--write-genesis", genesis], check=True, capture_output=True)
 init = ["init", "--dir", cluster.dir, "--genesis", genesis, "--replicas", 1, "--base-port", cluster.port]
+init += ["--no-total"]
 assert cluster.cli(*init, "--bearer-only", "--transfers-per-second", 1_000_000)[0] == 0
 cluster.found()
 load = ["--cluster", cluster.dir, "--rate", "300000", "--seconds", "50"]

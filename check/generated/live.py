@@ -94,6 +94,7 @@ def founded(home: Path, replicas: int, *flags: str) -> Iterator[Live]:
             live.dir,
             "--genesis",
             home / "genesis.csv",
+            "--no-total",
             "--base-port",
             port,
             "--replicas",

@@ -29,7 +29,7 @@ files() {
 : A replica settles a signed payment, as its own user and under the filters of its unit.
 printf 'account,member,balance\n101,1,1000\n201,2,0\n' >accounts.csv
 dpkg-deb --extract kestrel_*.deb desk
-desk/usr/bin/kestrel init --dir clearing --genesis accounts.csv --replicas 1
+desk/usr/bin/kestrel init --dir clearing --genesis accounts.csv --total EUR=1000 --replicas 1
 source deployment.sh
 kestrel bootstrap --dir clearing
 pay_up_to 1

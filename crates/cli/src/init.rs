@@ -43,9 +43,13 @@ pub(crate) struct Args {
     /// are in minor units. A file that names no currency is in euros.
     #[arg(long, value_name = "CSV")]
     genesis: Option<PathBuf>,
-    /// Create nothing unless the opening balances add up to this many minor units, as in EUR=123450.
+    /// What the opening balances add up to in minor units, as in EUR=123450, for each currency. Take it
+    /// from the system that made the file: it shows a file that was cut short.
     #[arg(long, value_name = "CURRENCY=N", value_delimiter = ',', requires = "genesis")]
     total: Vec<ExpectedTotal>,
+    /// Check no total. Only for a generated ledger that holds no real money.
+    #[arg(long, conflicts_with = "total")]
+    no_total: bool,
     /// Admit members 1 to N, besides those that own an opening account. Each gets a key.
     #[arg(long, default_value_t = 0, value_name = "N")]
     members: u64,
@@ -102,7 +106,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     let accounts = args.genesis.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
     let totals = Totals::of(&accounts);
-    totals.check(&args.total)?;
+    if args.genesis.is_some() && !args.no_total {
+        totals.check(&args.total)?;
+    }
     let memory_gib = kestrel_server::machine_gib_for(accounts.len() as u64);
     ensure!(
         args.memory_gib.is_none_or(|gib| gib >= memory_gib),

@@ -44,8 +44,14 @@ impl Totals {
         Self(totals)
     }
 
-    /// Once any total is expected, every currency must have one.
+    /// Every currency must have a total. A missing one is not suggested, since it would be copied.
     pub(crate) fn check(&self, expected: &[ExpectedTotal]) -> Result<()> {
+        ensure!(
+            !expected.is_empty(),
+            "--genesis needs --total CURRENCY=MINOR_UNITS for each currency, since a file that was cut \
+             short can look whole: take it from the system that made the file. For a generated ledger \
+             that holds no real money, give --no-total"
+        );
         for ExpectedTotal { currency, minor_units } in expected {
             let found = self.0.get(currency).map_or(0, |total| total.minor_units);
             ensure!(
@@ -56,7 +62,7 @@ impl Totals {
         }
         for (currency, Total { accounts, .. }) in &self.0 {
             ensure!(
-                expected.is_empty() || expected.iter().any(|it| it.currency == *currency),
+                expected.iter().any(|it| it.currency == *currency),
                 "--total does not name {currency}, which {accounts} of the opening accounts hold"
             );
         }
@@ -78,7 +84,7 @@ impl fmt::Display for Totals {
         if self.0.is_empty() {
             return Ok(());
         }
-        writeln!(f, "Compare these totals with your own before you start it:\n")?;
+        writeln!(f, "It opens with:\n")?;
         for (currency, Total { accounts, minor_units }) in &self.0 {
             let noun = if *accounts == 1 { "account" } else { "accounts" };
             writeln!(f, "  {currency}  {minor_units} minor units in {accounts} {noun}")?;

@@ -31,7 +31,7 @@ def answered_batches():
 
 work.mkdir(exist_ok=True)
 genesis.write_text("account,member,balance\n" + "".join(f"{m},{m},10000000000\n" for m in range(1, MEMBERS + 1)))
-run("kestrel", "init", "--dir", cluster, "--genesis", genesis, "--replicas", 1, "--base-port", port)
+run("kestrel", "init", "--dir", cluster, "--genesis", genesis, "--no-total", "--replicas", 1, "--base-port", port)
 config = next(cluster.glob("*/replica.toml"))
 command = [binaries / "kestrel", "start", "--config", config, "--until-stdin-closes"]
 with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL):

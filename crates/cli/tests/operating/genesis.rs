@@ -8,7 +8,8 @@ use serde_json::json;
 
 use crate::{kestrel, kestrel_json, text};
 
-const INIT: &str = "init --dir cluster --replicas 1 --genesis accounts.csv";
+const BARE: &str = "init --dir cluster --replicas 1 --genesis accounts.csv";
+const INIT: &str = "init --dir cluster --replicas 1 --genesis accounts.csv --no-total";
 
 fn with_accounts() -> Result<tempfile::TempDir> {
     let dir = tempfile::tempdir()?;
@@ -37,11 +38,25 @@ fn a_total_that_differs_from_the_expected_one_creates_nothing() -> Result<()> {
         ("USD=700031", "does not name JPY"),
         ("USD=700031,JPY=5,EUR=1", "in EUR add up to 0"),
     ] {
-        let output = kestrel(dir.path(), &format!("{INIT} --total {totals}"))?;
+        let output = kestrel(dir.path(), &format!("{BARE} --total {totals}"))?;
         assert!(!output.status.success() && text(&output).contains(expected), "{}", text(&output));
         assert!(!dir.path().join("cluster").exists());
     }
-    kestrel_json(dir.path(), &format!("{INIT} --total USD=700031 --total JPY=5")).map(drop)
+    kestrel_json(dir.path(), &format!("{BARE} --total USD=700031 --total JPY=5")).map(drop)
+}
+
+#[test]
+fn a_genesis_that_is_cut_inside_a_balance_creates_nothing() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (path, whole) = (dir.path().join("accounts.csv"), "account,member,balance\n101,1,700000\n");
+    fs::write(&path, &whole[..whole.len() - 3])?;
+    for (options, expected) in [("", "needs --total"), ("--total EUR=700000", "add up to 7000 ")] {
+        let output = kestrel(dir.path(), format!("{BARE} {options}").trim())?;
+        assert!(!output.status.success() && text(&output).contains(expected), "{}", text(&output));
+        assert!(!dir.path().join("cluster").exists());
+    }
+    fs::write(&path, whole)?;
+    kestrel_json(dir.path(), &format!("{BARE} --total EUR=700000")).map(drop)
 }
 
 #[test]

@@ -25,7 +25,7 @@ fn a_new_cluster_survives_a_power_cut_and_does_not_take_the_time_from_its_maker(
     let disk = scratch.path().join("disk");
     fs::create_dir(&disk)?;
     fs::write(disk.join("accounts.csv"), "account,member,balance\n10,1,5\n")?;
-    run_and_cut(&disk, &["init", "--genesis=accounts.csv", "--dir=a/b/cluster"])?;
+    run_and_cut(&disk, &["init", "--genesis=accounts.csv", "--no-total", "--dir=a/b/cluster"])?;
 
     let home = RealDisk::new(disk.join("a/b/cluster/replica-0"))?;
     let genesis = SnapshotFile::open(&home, "genesis.snapshot")?.expect("it is sound");
@@ -50,7 +50,10 @@ fn new_certificates_and_their_keys_survive_a_power_cut() -> Result<()> {
     let disk = scratch.path().join("disk");
     fs::create_dir(&disk)?;
     fs::write(disk.join("accounts.csv"), "account,member,balance\n10,1,5\n")?;
-    run_and_cut(&disk, &["init", "--genesis=accounts.csv", "--dir=cluster", "--replicas=1"])?;
+    run_and_cut(
+        &disk,
+        &["init", "--genesis=accounts.csv", "--no-total", "--dir=cluster", "--replicas=1"],
+    )?;
     for step in ["add-authority", "renew --replica=0", "member 1", "retire-authorities"] {
         let arguments = format!("certificate {step} --dir=cluster");
         run_and_cut(&disk, &Vec::from_iter(arguments.split(' ')))?;

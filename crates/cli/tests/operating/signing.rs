@@ -388,7 +388,7 @@ async fn a_cluster_runs_on_keys_that_init_never_saw_and_its_receipts_name_their_
         (voter["public_key"].as_str().unwrap(), registration(&cluster, 0, 7, "mine.key")?);
     fs::write(dir.join("a.csv"), "account,member,balance\n10,1,5\n20,2,0\n")?;
     let init = format!(
-        "init --dir new --genesis a.csv --replicas 1 --ports {ports} --replica-keys {voter}"
+        "init --dir new --genesis a.csv --no-total --replicas 1 --ports {ports} --replica-keys {voter}"
     );
     assert!(kestrel_json(&dir, &format!("{init} --approver {approver}")).is_err(), "it takes two");
     kestrel_json(&dir, &format!("{init} --approver {approver} --approvals 1"))?;

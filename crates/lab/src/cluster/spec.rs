@@ -107,7 +107,8 @@ pub(super) fn run_init(
         true => format!("--approvals={}", policy.approvals),
         false => "--bearer-only".into(),
     };
-    let init = [&["init", &policy, "--members", &members], limits, &["--genesis"]].concat();
+    let init =
+        [&["init", &policy, "--members", &members], limits, &["--no-total", "--genesis"]].concat();
     let shorten = matches!(genesis, Genesis::ShortBackup(..)).then_some("--shorten-history");
     match genesis {
         Genesis::File(path) => command.args(init).arg(path),
