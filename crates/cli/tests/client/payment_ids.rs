@@ -1,6 +1,6 @@
 //! An id is paid once, whoever sends it and wherever, and only its parties find it.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use futures_util::future::{join_all, try_join_all};
 use kestrel_client::{Client, Error, Freshness::Linearizable, PaymentSearch};
