@@ -7,7 +7,7 @@
 //!
 //! Any other number is a plain height. So both kinds fit the same field of a request.
 
-use crate::{Header, Height};
+use crate::{Digest, Header, Height};
 
 /// At a block every 2 ms, heights fit into these bits for 69 years.
 const HEIGHT_BITS: u32 = 40;
@@ -23,12 +23,21 @@ pub struct ReadToken(pub u64);
 impl ReadToken {
     /// The checked token of a final header. That of a genesis at height zero is plain.
     pub fn of(header: &Header) -> Self {
-        if !(1..1 << HEIGHT_BITS).contains(&header.height.0) {
-            return header.height.into();
+        Self::checked(header.height, header.hash())
+    }
+
+    /// The checked token of the header before this one, which may be past retention.
+    pub fn of_parent(header: &Header) -> Self {
+        Self::checked(header.height.previous(), header.parent)
+    }
+
+    fn checked(height: Height, hash: Digest) -> Self {
+        if !(1..1 << HEIGHT_BITS).contains(&height.0) {
+            return height.into();
         }
-        let [first, second, third, fourth, ..] = header.hash().0;
+        let [first, second, third, fourth, ..] = hash.0;
         let prefix = u32::from_be_bytes([first, second, third, fourth]) >> (u32::BITS - HASH_BITS);
-        Self((CHECKED_TAG << HASH_BITS | u64::from(prefix)) << HEIGHT_BITS | header.height.0)
+        Self((CHECKED_TAG << HASH_BITS | u64::from(prefix)) << HEIGHT_BITS | height.0)
     }
 
     /// Whether it names a header, and not only a height.
