@@ -1,9 +1,7 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
-use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{
-    Admin, Batch, Expiry, Height, Identity, KeyId, MemberId, Operation, ReadToken, codec,
-};
+use kestrel_replica::{CallId, Interest, NamedSince, Submission};
+use kestrel_types::{Admin, Batch, Expiry, Height, Identity, KeyId, MemberId, Operation, codec};
 
 use crate::overdraft::BatchName;
 
@@ -158,10 +156,10 @@ impl Offer {
         Self { is_single: false, submission: self.submission.after(after), ..self }
     }
 
-    /// Sets [`Submission::since`]. A checked token stands for its height.
+    /// Sets [`Submission::named_since`].
     #[must_use]
-    pub fn since(mut self, height: Option<u64>) -> Self {
-        self.submission.since = height.map(|it| ReadToken(it).height());
+    pub fn since(mut self, since: Option<NamedSince>) -> Self {
+        self.submission.named_since = since;
         self
     }
 

@@ -78,6 +78,7 @@ impl Client {
                 signature: self.0.shared.signer.sign(timeline, client, &[request]),
                 approval: None,
                 since: None,
+                since_time_us: None,
             };
             let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
             let answer = sent.await?.answers.pop().ok_or(Error::Malformed("it has no answer"))?;

@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kestrel_api::pb;
-use kestrel_types::{Answer, Approval, Height, Request, TimelineId};
+use kestrel_types::{Answer, Approval, Request, TimelineId};
 
-use crate::{Client, Decision, Error, Since, call::ledger, protocol::conclude};
+use crate::{Client, Decision, Error, Since, call::ledger, protocol::conclude, since::SinceFields};
 
 impl Client {
     /// Sends requests of the operator's client number `client`, with the approvals of that
@@ -17,7 +17,7 @@ impl Client {
         requests: &[Request],
         approval: &Approval,
     ) -> Result<Vec<Decision>, Error> {
-        self.attempt_order(timeline, None, client, requests, approval).await
+        self.attempt_order(timeline, SinceFields::default(), client, requests, approval).await
     }
 
     /// Likewise for an order with payment ids, as [`pay_since`](Self::pay_since) sends a payment.
@@ -29,15 +29,14 @@ impl Client {
         requests: &[Request],
         approval: &Approval,
     ) -> Result<Vec<Decision>, Error> {
-        let attempt =
-            |height| self.attempt_order(timeline, Some(height), client, requests, approval);
+        let attempt = |since| self.attempt_order(timeline, since, client, requests, approval);
         self.attempt_since(since, attempt).await
     }
 
     async fn attempt_order(
         &self,
         timeline: TimelineId,
-        since: Option<Height>,
+        SinceFields { since, since_time_us }: SinceFields,
         client: u64,
         requests: &[Request],
         approval: &Approval,
@@ -49,7 +48,8 @@ impl Client {
             requests: requests.iter().map(Into::into).collect(),
             signature: self.0.shared.signer.sign(timeline, client, requests),
             approval: Some(approval.into()),
-            since: since.map(|height| height.0),
+            since,
+            since_time_us,
         };
         if self.0.shared.options.closes_ahead_of_utc {
             kestrel_api::confirm_early_closes(&mut batch.requests);

@@ -1,11 +1,11 @@
 //! Paying under a payment id, and finding such payments again.
 
 use kestrel_api::pb;
-use kestrel_types::{Height, MemberId, Operation, PaymentId, Seq, TimelineId};
+use kestrel_types::{Height, MemberId, Operation, PaymentId, ReadToken, Seq, TimelineId};
 
 use crate::{
     Client, Decision, Error, FeedEntry, FeedEvent, Freshness, Recorded, Since, call::ledger, feed,
-    protocol::Origin,
+    protocol::Origin, since::SinceFields,
 };
 
 /// Which payments to find.
@@ -29,10 +29,11 @@ impl PaymentSearch {
         Self(pb::FindPaymentsRequest { payer: Some(payer.0), ..self.0 })
     }
 
-    /// Only those above this height.
+    /// Only those above this checked token or height. One that a recovery may have lost counts as the last height
+    /// that was kept.
     #[must_use]
-    pub fn since(self, height: Height) -> Self {
-        Self(pb::FindPaymentsRequest { since: Some(height.0), ..self.0 })
+    pub fn since(self, since: impl Into<ReadToken>) -> Self {
+        Self(pb::FindPaymentsRequest { since: Some(since.into().0), ..self.0 })
     }
 }
 
@@ -61,17 +62,17 @@ impl Client {
         self.submit(0, Seq(0), operation.with_id(id))
     }
 
-    /// Likewise, for a caller that keeps state. Save the [`timeline`](Self::timeline) and any recent final height before
-    /// the first attempt, and pass them to each. It is [`Error::TooOld`] once the history above `since` is past
+    /// Likewise, for a caller that keeps state. Save the [`timeline`](Self::timeline) and the
+    /// [checked token](Self::checked_token) before the first attempt, and pass them to each. It is [`Error::TooOld`] once the history above `since` is past
     /// retention, and [`Error::Recovered`] once the timeline has ended.
-    pub fn pay_in(
+    pub fn pay_in<S: Into<ReadToken>>(
         &self,
         timeline: TimelineId,
-        since: Height,
+        since: S,
         id: PaymentId,
         operation: Operation,
-    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        let origin = Origin { since: Some(since.0), ..Origin::named(0, timeline, 0) };
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<S> {
+        let origin = Origin { since: since.into().into(), ..Origin::named(0, timeline, 0) };
         self.submit_from(origin, Seq(0), operation.with_id(id))
     }
 
@@ -92,8 +93,12 @@ impl Client {
         id: PaymentId,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        let search = |height| PaymentSearch::by_id(id).since(height);
-        self.attempt_since(since, |height| self.own_payment(id, search(height), freshness)).await
+        let attempt = |SinceFields { since, since_time_us }| {
+            let search =
+                pb::FindPaymentsRequest { since, since_time_us, ..PaymentSearch::by_id(id).0 };
+            self.own_payment(id, PaymentSearch(search), freshness)
+        };
+        self.attempt_since(since, attempt).await
     }
 
     async fn own_payment(

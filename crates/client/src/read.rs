@@ -62,8 +62,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// What tells this key from any other that gets its id after a recovery or a restore. A replica of
-    /// release 0.2.0 gives none for a bearer key.
+    /// What tells this key from any other that gets its id after a recovery or a restore.
     pub fn fingerprint(&self, key: KeyId) -> Option<Digest> {
         let public = self.key_details.iter().filter_map(|it| Some((it.key, it.public_key?.0)));
         let mut all = public.chain(self.bearer_keys.iter().copied());
@@ -245,8 +244,7 @@ impl Client {
         self.used_below(number, even_if_retired, None).await
     }
 
-    /// Likewise, with every range that was used by the answer's height, retired or not. The answer is
-    /// truncated only if a replica of release 0.2.0 could not give the rest.
+    /// Likewise, with every range that was used by the answer's height, retired or not.
     pub(crate) async fn all_used(&self, number: u64) -> Result<pb::GetClientResponse, Error> {
         let mut all = self.used(number, true).await?;
         while let Some(end) = all.used.first().map(|it| it.first).filter(|_| all.truncated()) {
@@ -255,7 +253,8 @@ impl Client {
                 all = self.used(number, true).await?;
                 continue;
             }
-            let Some(highest) = page.used.last().filter(|it| it.first < end) else { break };
+            let highest = page.used.last().filter(|it| it.first < end);
+            let highest = highest.ok_or(Invalid("a page of used numbers is not below the last"))?;
             // It may have grown into higher ranges meanwhile.
             let joined = all.used.partition_point(|it| it.first <= highest.last);
             all.used.splice(..joined, page.used);

@@ -7,6 +7,7 @@
 
 use std::time::UNIX_EPOCH;
 
+use futures_util::FutureExt;
 use kestrel_types::{AccountId, Amount, Operation, PaymentId, Seq, TimelineId, Transfer};
 use rand::{TryRng, rngs::SysRng};
 
@@ -36,6 +37,8 @@ pub struct Numbered {
     number: u64,
     seq: Seq,
     operation: Operation,
+    /// Whether the sender drew its payment id.
+    has_own_id: bool,
 }
 
 impl Client {
@@ -133,7 +136,7 @@ pub(crate) fn remark(reference: String) -> Operation {
 
 /// Tells a payment from an equal one to which a clone of the process gives the same number.
 ///
-/// An offer or a return needs an id that its caller knows, and a funding with an id would need a `since`.
+/// An offer or a return needs an id that its caller knows.
 fn with_random_id(operation: Operation) -> Operation {
     use Operation::{Hold, Linked, Transfer};
     if !operation.takes_id() || !matches!(operation.inner(), Transfer(_) | Linked(_) | Hold(_)) {
@@ -152,6 +155,7 @@ impl Sender {
     }
 
     /// Binds `operation` to the next number. A transfer, a link or a hold without a payment id gets a random one.
+    /// An id of your own is sent with no `since`, so it may be [`Error::TooOld`] once any history is past retention.
     ///
     /// If the process was cloned or restored with its memory, and has used that number in its other life,
     /// sending ends in [`Error::Conflict`]. Read in the feed what that life paid before you go on.
@@ -161,7 +165,10 @@ impl Sender {
         if let Some(lease) = &mut self.lease {
             lease.numbers = Some(self.numbers);
         }
-        Numbered { client: self.client.clone(), number, seq, operation: with_random_id(operation) }
+        let had_id = operation.identified().is_some();
+        let operation = with_random_id(operation);
+        let has_own_id = !had_id && operation.identified().is_some();
+        Numbered { client: self.client.clone(), number, seq, operation, has_own_id }
     }
 }
 
@@ -178,6 +185,10 @@ impl Numbered {
 
     /// Sends it, as [`Client::submit`] does. After [`Error::Unknown`], call this again.
     pub fn send(&self) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        self.client.submit(self.number, self.seq, self.operation.clone())
+        let Self { client, number, seq, operation, has_own_id } = self.clone();
+        match has_own_id {
+            true => client.submit_with_own_id(None, number, seq, operation).left_future(),
+            false => client.submit(number, seq, operation).right_future(),
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! How old a payment id can be.
 //!
 //! Once history is past retention, a gateway cannot search all of it. It then takes an id as new only if the
-//! sender rules the missing part out, by a height or a time from before the payment's first attempt.
+//! sender rules the missing part out, by a token, a height or a time from before the payment's first attempt.
 
 use std::time::Duration;
 
-use kestrel_types::{Height, Operation, PaymentId, Seq, TimelineId, Timestamp};
+use kestrel_types::{Height, Operation, PaymentId, ReadToken, Seq, TimelineId, Timestamp};
 
 use crate::{Client, Decision, Error, Freshness, protocol::Origin};
 
@@ -16,10 +16,26 @@ const PAUSE_MIN: Duration = Duration::from_millis(100);
 /// A point before a payment's first attempt. Every attempt must name the same one, so it is never "now".
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Since {
-    /// A height that was final by then.
+    /// The [checked token](Client::checked_token) of that moment.
+    Token(ReadToken),
+    /// A height that was final by then. After a recovery or a restore it counts as at most the last that was kept,
+    /// so prefer a token.
     Height(Height),
     /// A time that the payment itself carries, such as that of its instruction.
     Time(Timestamp),
+}
+
+/// The fields in which a request names its [`Since`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct SinceFields {
+    pub(crate) since: Option<u64>,
+    pub(crate) since_time_us: Option<u64>,
+}
+
+impl From<ReadToken> for SinceFields {
+    fn from(token: ReadToken) -> Self {
+        Self { since: Some(token.0), since_time_us: None }
+    }
 }
 
 impl Client {
@@ -48,58 +64,97 @@ impl Client {
     ) -> Result<Decision, Error> {
         let origin = timeline.map_or(number.into(), |timeline| Origin::named(number, timeline, 0));
         let mut first_timeline = timeline;
-        self.attempt_since(since, |height| {
+        self.attempt_since(since, |fields| {
             // Converting a time has reached a replica, so the timeline is known.
             if matches!(since, Since::Time(_)) {
                 first_timeline.get_or_insert_with(|| self.timeline());
             }
-            let origin = Origin { since: Some(height.0), timeline: first_timeline, ..origin };
+            let origin = Origin { since: fields, timeline: first_timeline, ..origin };
             self.submit_from(origin, seq, operation.clone())
         })
         .await
     }
 
-    /// Makes an attempt with the height for `since`, and another whenever the floor has overtaken that.
+    /// As [`submit`](Self::submit), for an operation whose payment id is never sent under another number, such as a
+    /// random one that was drawn with the number. That number keeps it from being paid twice for ever, so each
+    /// attempt may name the present as its `since`.
+    pub fn submit_with_own_id(
+        &self,
+        timeline: Option<TimelineId>,
+        number: u64,
+        seq: Seq,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        let origin = timeline.map_or(number.into(), |timeline| Origin::named(number, timeline, 0));
+        let (client, token) = (self.clone(), self.checked_token());
+        let first = (token != ReadToken(0)).then(|| {
+            self.submit_from(Origin { since: token.into(), ..origin }, seq, operation.clone())
+        });
+        async move {
+            let mut origin = origin;
+            if let Some(first) = first {
+                match first.await {
+                    // The floor passes the token of a client that has long been idle.
+                    Err(Error::TooOld) => _ = origin.timeline.get_or_insert(client.timeline()),
+                    result => return result,
+                }
+            }
+            Box::pin(client.used(number, true)).await.map_err(Error::of_repeat)?;
+            origin.since = client.checked_token().into();
+            client.submit_from(origin, seq, operation).await
+        }
+    }
+
+    /// Makes an attempt, and for a time another whenever the floor has overtaken the last.
+    ///
+    /// A gateway of release 0.3.0 ignores a time. So the time is checked here too, and its height goes with it.
     pub(crate) async fn attempt_since<T, F: Future<Output = Result<T, Error>>>(
         &self,
         since: Since,
-        mut attempt: impl FnMut(Height) -> F,
+        mut attempt: impl FnMut(SinceFields) -> F,
     ) -> Result<T, Error> {
         let time = match since {
-            Since::Height(height) => return attempt(height).await,
+            Since::Token(token) => return attempt(token.into()).await,
+            Since::Height(height) => return attempt(ReadToken::from(height).into()).await,
             Since::Time(time) => time,
         };
         self.wait_for_date(time, self.0.shared.options.deadline).await?;
         let mut tried = None;
         loop {
-            let height = match self.height_below_floor(time).await {
+            let height = match self.token_below_floor(time).await {
                 // This rules nothing out, but an id that is retained still gets its outcome.
                 Err(Error::TooOld) => Height(0),
-                height => height?,
+                token => token?.height(),
             };
             if tried.replace(height).is_some_and(|tried| height <= tried) {
                 return Err(Error::TooOld);
             }
-            match attempt(height).await {
+            match attempt(SinceFields { since: Some(height.0), since_time_us: Some(time.0) }).await
+            {
                 Err(Error::TooOld) => {}
                 result => return result,
             }
         }
     }
 
-    /// The `since` for payments that were first sent at `time` or later: the height just below the retained
+    /// The `since` for payments that were first sent at `time` or later: the checked token just below the retained
     /// history. It is [`Error::TooOld`] if that history begins too late, and [`Error::Invalid`] if `time` is in
     /// the ledger's future.
-    pub async fn height_before(&self, time: Timestamp) -> Result<Height, Error> {
+    pub async fn token_before(&self, time: Timestamp) -> Result<ReadToken, Error> {
         self.wait_for_date(time, WAIT_MAX).await?;
-        self.height_below_floor(time).await
+        self.token_below_floor(time).await
     }
 
-    async fn height_below_floor(&self, time: Timestamp) -> Result<Height, Error> {
+    /// The height of [`token_before`](Self::token_before).
+    pub async fn height_before(&self, time: Timestamp) -> Result<Height, Error> {
+        Ok(self.token_before(time).await?.height())
+    }
+
+    async fn token_below_floor(&self, time: Timestamp) -> Result<ReadToken, Error> {
         let mut floor = self.floor().await?;
         while floor > Height(1) {
             match self.header(Some(floor)).await {
-                Ok((first, _)) if first.time < time => return Ok(floor.previous()),
+                Ok((first, _)) if first.time < time => return Ok(ReadToken::of_parent(&first)),
                 Ok(_) | Err(Error::TooOld) => {}
                 Err(error) => return Err(error),
             }
@@ -107,7 +162,7 @@ impl Client {
                 return Err(Error::TooOld);
             }
         }
-        Ok(Height(0))
+        Ok(ReadToken(0))
     }
 
     async fn floor(&self) -> Result<Height, Error> {

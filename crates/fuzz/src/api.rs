@@ -147,6 +147,7 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
             signature: batch.annex.signature.as_deref().copied().map(Into::into),
             approval: batch.annex.approval.as_deref().map(Into::into),
             since: None,
+            since_time_us: None,
         };
         seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));
         seeds.push(grpc(member, "Ledger/SubmitBatch", &batch.encode_to_vec()));

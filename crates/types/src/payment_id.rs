@@ -163,27 +163,6 @@ impl crate::Batch {
     pub fn is_unnumbered_order(&self) -> bool {
         self.annex.approval.is_some() && self.requests.iter().any(|it| it.number().is_none())
     }
-
-    /// The positions of the requests that only a payment id keeps from being paid twice.
-    ///
-    /// Those have no number, or one that differs between attempts: an order gets a new number each time it is
-    /// proposed, and a funding that is named by its reference each time it is run.
-    pub fn guarded_by_id_alone(&self) -> impl Iterator<Item = u16> {
-        let is_named_funding = |operation: &Operation| match operation.inner() {
-            Operation::Withdraw(withdrawal) => !withdrawal.reference.is_empty(),
-            Operation::Admin(admin) => {
-                matches!(&**admin, crate::Admin::IssueWithReference { reference, .. } if !reference.is_empty())
-            }
-            _ => false,
-        };
-        (0..).zip(&self.requests).filter_map(move |(at, request)| {
-            request.operation.payment_id()?;
-            let has_lasting_number = request.number().is_some()
-                && self.annex.approval.is_none()
-                && !is_named_funding(&request.operation);
-            (!has_lasting_number).then_some(at)
-        })
-    }
 }
 
 impl Operation {

@@ -5,7 +5,7 @@ import threading
 import time
 import uuid
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from datetime import datetime
 from typing import Any, Self
@@ -42,7 +42,7 @@ from .profile import Profile
 from .proof import BalanceProof, Receipt
 from .reports import Reports
 from .signing import MemberKey
-from .since import height_before
+from .since import Since, since_time
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
 # How long a replica waits for news before it sends an empty page of a feed.
@@ -207,7 +207,7 @@ class Client(Reports):
 
         Give each attempt the same `since`, from before the first. It is a time that the payment
         carries, such as that of its instruction, and never the present. Or save `timeline()` and
-        then `token`, and pass them as `timeline` and `since`.
+        then `checked_token`, and pass them as `timeline` and `since`.
         """
         [result] = self.pay_batch([(payment_id, operation)], timeline=timeline, since=since)
         if isinstance(result, errors.KestrelError):
@@ -222,22 +222,25 @@ class Client(Reports):
         since: int | datetime | None = None,
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 operations, each under its id, and gives each one's result."""
+
+        def send(which: Iterable[int], named: Since) -> list[Decision | errors.KestrelError]:
+            wire = [model.wire_payment(*payments[at]) for at in which]
+            return self._send(0, wire, timeline, since=named.token, since_time_us=named.time_us)
+
         if not isinstance(since, datetime):
-            wire = [model.wire_payment(*it) for it in payments]
-            return self._send(0, wire, timeline, since=since)
-        # The height holds only in the timeline in which it was read.
+            return send(range(len(payments)), Since(since))
+        # The time's height holds only in the timeline in which it was read.
         timeline = self.timeline() if timeline is None else timeline
-        height = height_before(self, since)
-        results = self.pay_batch(payments, timeline=timeline, since=height)
+        results = send(range(len(payments)), named := since_time(self, since))
         # The floor may have overtaken that height meanwhile.
         while late := [at for at, it in enumerate(results) if isinstance(it, errors.TooOld)]:
             try:
-                tried, height = height, height_before(self, since)
+                tried, named = named, since_time(self, since)
             except errors.KestrelError:
                 break
-            if height <= tried:
+            if (named.token or 0) <= (tried.token or 0):
                 break
-            again = self.pay_batch([payments[at] for at in late], timeline=timeline, since=height)
+            again = send(late, named)
             for at, result in zip(late, again, strict=True):
                 results[at] = result
         return results
@@ -303,6 +306,7 @@ class Client(Reports):
         after_height: int = 0,
         since: int | None = None,
         batch_size: int | None = None,
+        since_time_us: int | None = None,
     ) -> list[Decision | errors.KestrelError]:
         # A bad number must raise here, and not in whichever thread sends the batch.
         ledger_pb2.Batch(
@@ -316,10 +320,10 @@ class Client(Reports):
         if timeline in self._continuity.ended:
             detail = "the cluster has been recovered since the request's timeline"
             return [self._note_error(errors.Recovered(detail)) for _ in wire]
-        begun = time.monotonic()
+        begun, named = time.monotonic(), Since(since, since_time_us)
         self._date(wire)
         ends = self._driver.submit(
-            client, wire, self._deadline_s, timeline, after_height, since, batch_size
+            client, wire, self._deadline_s, timeline, after_height, named, batch_size
         )
         mistimed = [at for at, end in enumerate(ends) if _is_mistimed(end)]
         first_timeline = self._continuity.timeline if timeline is None else timeline
@@ -327,7 +331,7 @@ class Client(Reports):
             self._date(redated := [wire[at] for at in mistimed])
             left_s = self._deadline_s - (time.monotonic() - begun)
             again = self._driver.submit(
-                client, redated, left_s, first_timeline, after_height, since, batch_size
+                client, redated, left_s, first_timeline, after_height, named, batch_size
             )
             for at, end in zip(mistimed, again, strict=True):
                 # Only a decision says more than that the outcome is not yet known.
@@ -438,7 +442,8 @@ class Client(Reports):
     ) -> FoundPayments:
         """The payments that have this id, or else an id and this reference, as the feed shows them.
 
-        The operator finds those of all members. Give `since` to search only above that height.
+        The operator finds those of all members. Give `since` to search only above that checked
+        token or height.
         """
         request = ledger_pb2.FindPaymentsRequest(
             reference=reference, payer=payer, since=since, token=self._token_for(freshness)

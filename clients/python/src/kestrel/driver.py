@@ -24,6 +24,7 @@ from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import Batch, End, Outbox, Sign
 from .profile import Profile
+from .since import NO_SINCE, Since
 from .route import CONNECTING, HANG_UP_MIN_S, NOT_SERVING, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import GetHandoversRequest, GetHandoversResponse, SubmitRequest, SubmitResponse
 from .v1.operation_pb2 import Request
@@ -201,7 +202,7 @@ class Driver:
         deadline_s: float,
         timeline: int | None = None,
         after_height: int = 0,
-        since: int | None = None,
+        since: Since = NO_SINCE,
         batch_size: int | None = None,
     ) -> list[End]:
         """Sends requests until each has an end: as one batch, or as several of `batch_size`.
@@ -223,7 +224,7 @@ class Driver:
         parts: Sequence[Sequence[Request]],
         timeline: int | None,
         after_height: int,
-        since: int | None,
+        since: Since,
         whole: Deadline,
         each_s: float,
     ) -> list[End]:

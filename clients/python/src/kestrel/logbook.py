@@ -22,7 +22,7 @@ from typing import NoReturn, Self
 
 from . import model
 from .client import Client
-from .errors import Conflict, Invalid, KestrelError, LogbookError, Recovered, Retired, TooOld
+from .errors import Conflict, Invalid, KestrelError, LogbookError, Recovered, Retired, TooOld, Unknown
 from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, WITH_ID, WITHOUT_ID, LogbookFile
 from .logbook_v4 import MARKS, missing_fence
 from .model import Decision, Operation, Recorded, whole
@@ -168,10 +168,7 @@ class Logbook:
         return None
 
     def _all_used(self) -> GetClientResponse:
-        """Every range that was used by the answer's height.
-
-        The answer is truncated only if a replica of release 0.2.0 could not give the rest.
-        """
+        """Every range that was used by the answer's height."""
         reply = self._client._used(self._number)
         used = list(reply.used)
         while reply.truncated:
@@ -179,7 +176,7 @@ class Logbook:
             if page.timeline != reply.timeline or page.retired:
                 return self._all_used()
             if not page.used or page.used[-1].first >= used[0].first:
-                break
+                raise Unknown("a replica gave a page of used numbers that is not below the last")
             # Its highest range may have grown into higher ones meanwhile.
             joined = bisect.bisect_right(used, page.used[-1].last, key=lambda it: it.first)
             used[:joined], reply.truncated = page.used, page.truncated
@@ -316,11 +313,9 @@ class Logbook:
                 if id := self._file.ids[seq]:
                     sent[nth].payment_id = id
                 fillers.add(nth)
-        # Checksums that were left out rule nothing out.
         timeline, height = checked.timeline, checked.height
-        since = 0 if checked.truncated else height
         answers = self._client._send(
-            self._number, [*sent.values()], timeline, height, since, BATCH_REQUESTS_MAX
+            self._number, [*sent.values()], timeline, height, height, BATCH_REQUESTS_MAX
         )
         ends.update(it for it in zip(sent, answers, strict=True) if it[0] not in fillers)
         for nth, end in ends.items():

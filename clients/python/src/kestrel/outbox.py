@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from . import errors
 from .route import Replica
+from .since import NO_SINCE, Since
 from .strays import STRAY, Strays
 from .v1 import ledger_pb2, operation_pb2, problem_pb2
 from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
@@ -43,8 +44,8 @@ class Batch:
     timeline: int | None = None
     # The block that a log must hold before it takes them.
     after_height: int = 0
-    # A height above which any earlier use of their payment ids must lie.
-    since: int | None = None
+    # A point before any earlier use of their payment ids.
+    since: Since = NO_SINCE
     ends: dict[int, End] = field(default_factory=dict)
     is_done: threading.Event = field(default_factory=threading.Event)
     # The timeline of its first send. A recovery may forget a number, so every copy names this one.
@@ -82,7 +83,7 @@ class Outbox:
         requests: Sequence[Request],
         timeline: int | None = None,
         after_height: int = 0,
-        since: int | None = None,
+        since: Since = NO_SINCE,
     ) -> Batch:
         batch = Batch(client, dict(enumerate(requests)), timeline, after_height, since)
         self._insert(batch)
@@ -101,7 +102,8 @@ class Outbox:
                 requests=requests,
                 timeline=batch.timeline,
                 after_height=batch.after_height,
-                since=batch.since,
+                since=batch.since.token,
+                since_time_us=batch.since.time_us,
             ).ByteSize()
         )
         self.batches[batch.id] = batch
@@ -171,7 +173,8 @@ class Outbox:
                 requests=batch.requests.values(),
                 timeline=batch.sent_in,
                 after_height=batch.after_height,
-                since=batch.since,
+                since=batch.since.token,
+                since_time_us=batch.since.time_us,
                 signature=signature,
             )
             if is_thin and sum(len(it.requests) for it in message.batches) >= AMPLE_REQUESTS:

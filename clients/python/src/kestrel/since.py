@@ -1,8 +1,12 @@
-"""Turns a time from before a payment's first attempt into a height that a gateway takes."""
+"""How old a payment id can be.
+
+A gateway of release 0.3.0 ignores a time. So a time is checked here too, and its height goes with
+it.
+"""
 
 import time
 from datetime import UTC, datetime, timedelta
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from . import errors
 from .v1 import ledger_pb2
@@ -15,15 +19,30 @@ WAIT_S_MAX = 30.0
 PAUSE_S_MIN = 0.1
 
 
-def height_before(client: "Client", since: datetime) -> int:
-    """The height just below the retained history, if that history begins before `since`.
+class Since(NamedTuple):
+    """The fields in which a request names a point before the first attempt at its ids."""
+
+    token: int | None = None
+    time_us: int | None = None
+
+
+NO_SINCE = Since()
+
+
+def since_time(client: "Client", since: datetime) -> Since:
+    """That time, once the ledger has reached it."""
+    if since.utcoffset() is None:
+        raise ValueError("`since` needs a time zone")
+    since_us = max((since - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1), 0)
+    _wait_for_date(client, since_us)
+    return Since(_height_before(client, since_us), since_us)
+
+
+def _height_before(client: "Client", since_us: int) -> int:
+    """The height just below the retained history, if that history begins before that time.
 
     Otherwise it is zero. That rules nothing out, but an id that is retained still gets its outcome.
     """
-    if since.utcoffset() is None:
-        raise ValueError("`since` needs a time zone")
-    since_us = (since - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1)
-    _wait_for_date(client, since_us)
     tried = 1
     while (floor := _floor(client)) > tried:
         try:

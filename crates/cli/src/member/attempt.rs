@@ -2,19 +2,21 @@
 
 use anyhow::{Context, Result};
 use kestrel_client::{Decision, Error, Freshness, Recorded, Since};
-use kestrel_types::{Operation, PaymentId, TimelineId};
+use kestrel_types::{Operation, PaymentId, ReadToken, TimelineId};
 
 use super::{history::parse_time, request_key::Key, session::Session};
 
 /// The help of every `--since` that bounds the age of a payment id.
-pub(super) const SINCE_HELP: &str = "A height, or a time such as 2027-01-31T09:00:00Z, from before the first attempt \
+pub(super) const SINCE_HELP: &str = "A checked token, or a time such as 2027-01-31T09:00:00Z, from before the first attempt \
     at this payment. Give the same in every run. An id or a funding's reference may need it once the oldest history \
     is past retention";
 
 pub(super) fn parse_since(text: &str) -> Result<Since> {
-    let height = text.parse().map(Since::Height);
-    let since = height.or_else(|_| parse_time(text).map(Since::Time));
-    since.context("give a height, or a time with its zone, such as 2027-01-31T09:00:00Z")
+    let token = text.parse().map(ReadToken).map(Since::Token);
+    let since = token.or_else(|_| parse_time(text).map(Since::Time));
+    since.context(
+        "give a checked token, a height, or a time with its zone, such as 2027-01-31T09:00:00Z",
+    )
 }
 
 /// The part of the ledger's history to which a request is bound.
@@ -22,12 +24,14 @@ pub(super) fn parse_since(text: &str) -> Result<Since> {
 pub(super) struct Scope {
     pub(super) timeline: Option<TimelineId>,
     pub(super) since: Option<Since>,
+    /// Whether the command has made the payment id for this very number.
+    pub(super) has_own_id: bool,
 }
 
 pub(super) async fn send(
     session: &Session,
-    Scope { timeline, since }: Scope,
-    key @ Key { client, seq, id }: Key,
+    Scope { timeline, since, has_own_id }: Scope,
+    key @ Key { client, seq, id, .. }: Key,
     operation: &Operation,
 ) -> Result<Decision, Error> {
     let operation = id.into_iter().fold(operation.clone(), Operation::with_id);
@@ -36,6 +40,9 @@ pub(super) async fn send(
         match (timeline, since) {
             (_, Some(since)) => {
                 session.client.submit_since(timeline, since, client, seq, operation).await
+            }
+            (_, None) if has_own_id => {
+                session.client.submit_with_own_id(timeline, client, seq, operation).await
             }
             (Some(timeline), None) => {
                 session.client.submit_in(timeline, client, seq, operation).await

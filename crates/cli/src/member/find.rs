@@ -23,8 +23,8 @@ pub(crate) struct Args {
     /// Only those that this member sent.
     #[arg(long, value_name = "MEMBER")]
     payer: Option<MemberId>,
-    /// Only those above this height.
-    #[arg(long, value_name = "HEIGHT")]
+    /// Only those above this checked token or height.
+    #[arg(long, value_name = "TOKEN")]
     since: Option<Height>,
     #[command(flatten)]
     connection: Connection,

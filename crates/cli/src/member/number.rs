@@ -46,7 +46,7 @@ pub(super) struct Numbering {
     /// after a recovery has forgotten that the request was refused.
     #[arg(long, global = true)]
     timeline: Option<TimelineId>,
-    #[arg(long, global = true, value_name = "HEIGHT|TIME", value_parser = parse_since, help = SINCE_HELP)]
+    #[arg(long, global = true, value_name = "TOKEN|TIME", value_parser = parse_since, help = SINCE_HELP)]
     since: Option<Since>,
 }
 
@@ -63,7 +63,7 @@ pub(super) struct Submitted {
 impl Numbering {
     pub(super) fn given(&self) -> Option<Key> {
         let (client, seq) = self.client.zip(self.seq).or(self.id.map(|_| (0, Seq(0))))?;
-        Some(Key { client, seq, id: self.id })
+        Some(Key { client, seq, id: self.id, since: None })
     }
 
     /// Takes the id of a funding's name, unless the user has chosen an id. A number does not replace it, since
@@ -128,7 +128,9 @@ impl Numbering {
         );
         let operation = Client::check_unnamed(operation).context("nothing was sent")?;
         let mut unanswered = Unanswered::of(session, &operation);
-        let scope = Scope { timeline: self.timeline, since: self.since };
+        let has_own_id =
+            self.id.is_none() && (needs_id || self.given().is_none() && operation.takes_id());
+        let scope = Scope { timeline: self.timeline, since: self.since, has_own_id };
         if let Some(mut key) = self.given() {
             key.id = key.id.or(needs_id.then(|| key.id_of_number()));
             session.catch_signals().context("nothing was sent")?;
@@ -151,7 +153,8 @@ impl Numbering {
             });
             let mut sender = sender.await.context("nothing was sent")?;
             let fresh = sender.number(operation.clone());
-            let key = Key { client: fresh.client_number(), seq: fresh.seq(), id };
+            let since = id.map(|_| session.client.checked_token());
+            let key = Key { client: fresh.client_number(), seq: fresh.seq(), id, since };
             session.catch_signals().context("nothing was sent")?;
             if let Some(unanswered) = &mut unanswered {
                 unanswered.record(key, session.hangup()).context("nothing was sent")?;
@@ -224,8 +227,9 @@ impl Submitted {
             blake3::hash(format!("steps of {} {}", self.key.client, self.key.seq).as_bytes());
         let bits = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
         let client = STEP_CLIENTS + bits % STEP_CLIENTS;
-        let scope = Scope { timeline: Some(self.timeline), since: None };
-        send(session, scope, Key { client, seq: Seq(step), id: None }, &operation).await
+        let scope = Scope { timeline: Some(self.timeline), since: None, has_own_id: false };
+        send(session, scope, Key { client, seq: Seq(step), id: None, since: None }, &operation)
+            .await
     }
 
     /// Ends the command that this request began, after a later step has gone wrong.
@@ -285,7 +289,7 @@ impl Submitted {
                         .to_owned();
                 if key.id.is_some() {
                     advice += " If its first attempt came after the retained history begins, repeat the command \
-                               with --since and a height or a time from before that attempt.";
+                               with --since and a checked token or a time from before that attempt.";
                 }
                 (5, (undecided(&error), format!("{error}\n{advice}")))
             }
@@ -307,8 +311,12 @@ impl Submitted {
         if let Some(id) = key.id {
             json["payment_id"] = json!(id.to_string());
         }
+        if let Some(since) = key.since {
+            json["since"] = digits(since.0);
+        }
         json["timeline"] = digits(self.timeline);
-        text += &format!("\n  {key}");
+        // Only a request that may be new needs its `since` to be repeated.
+        text += &format!("\n  {}", Key { since: key.since.filter(|_| !is_decided), ..key });
         for (name, value) in more {
             json[name] = json!(value);
             text += &format!("\n  {}: {value}", name.replace('_', " "));

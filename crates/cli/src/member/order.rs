@@ -48,7 +48,7 @@ enum Command {
         files: Vec<PathBuf>,
         #[command(flatten)]
         leeway: Leeway,
-        #[arg(long, value_name = "HEIGHT|TIME", value_parser = parse_since, help = SINCE_HELP)]
+        #[arg(long, value_name = "TOKEN|TIME", value_parser = parse_since, help = SINCE_HELP)]
         since: Option<Since>,
     },
 }
@@ -121,7 +121,12 @@ async fn submit(
 
     let OrderFile { timeline, client, requests, mut approval, .. } = file;
     let report = |nth: usize, result, earlier| {
-        let key = Key { client, seq: requests[nth].seq, id: requests[nth].operation.payment_id() };
+        let key = Key {
+            client,
+            seq: requests[nth].seq,
+            id: requests[nth].operation.payment_id(),
+            since: None,
+        };
         Submitted { key, timeline, result, unanswered: None }.report_order(session, earlier)
     };
     // If a read fails, an earlier submission may have settled, so the outcome is not known.

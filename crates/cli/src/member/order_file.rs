@@ -35,7 +35,10 @@ impl OrderFile {
         let cluster = fields.as_object_mut().and_then(|it| it.remove("cluster"));
         let cluster = cluster.as_ref().and_then(Value::as_str).context("it names no cluster")?;
         let batch = json::decode::<pb::SubmitBatchRequest>(&fields)?;
-        ensure!(batch.since.is_none(), "its `since` is not signed: give --since to `order submit`");
+        ensure!(
+            batch.since.or(batch.since_time_us).is_none(),
+            "its `since` is not signed: give --since to `order submit`"
+        );
         let (Some(timeline), Some(approval)) = (batch.timeline, batch.approval) else {
             bail!("it lacks its timeline or its expiry");
         };

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use kestrel_types::{PaymentId, Seq};
+use kestrel_types::{PaymentId, ReadToken, Seq};
 
 /// What makes a request safe to repeat.
 #[derive(Clone, Copy)]
@@ -10,6 +10,8 @@ pub(super) struct Key {
     pub(super) client: u64,
     pub(super) seq: Seq,
     pub(super) id: Option<PaymentId>,
+    /// For an id that a command has drawn, the checked token of that moment.
+    pub(super) since: Option<ReadToken>,
 }
 
 impl Key {
@@ -30,6 +32,7 @@ impl fmt::Display for Key {
             Some(id) if !self.has_number() => write!(f, "--id {id}"),
             Some(id) => write!(f, "--client {} --seq {} --id {id}", self.client, self.seq),
             None => write!(f, "--client {} --seq {}", self.client, self.seq),
-        }
+        }?;
+        self.since.map_or(Ok(()), |since| write!(f, " --since {}", since.0))
     }
 }

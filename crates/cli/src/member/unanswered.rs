@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use kestrel_types::{ClusterId, Operation, codec};
+use kestrel_types::{ClusterId, Operation, ReadToken, codec};
 use tempfile::NamedTempFile;
 
 use super::{request_key::Key, session::Session, state::state_directory};
@@ -67,13 +67,15 @@ impl Unanswered {
     /// Records that the payment is about to be sent under `key`. After a `hangup` it no longer counts as running.
     pub(super) fn record(
         &mut self,
-        Key { client, seq, id }: Key,
+        Key { client, seq, id, since }: Key,
         hangup: impl Future<Output = ()> + Send + 'static,
     ) -> Result<()> {
-        let id = id.expect("a payment with a fresh number has a fresh id");
-        let path = self
-            .directory
-            .join(format!("payment_{:.16}_{}{client}_{seq}_{id}", self.cluster.0, self.payment));
+        let (id, ReadToken(since)) =
+            id.zip(since).expect("a payment with a fresh number has a fresh id");
+        let path = self.directory.join(format!(
+            "payment_{:.16}_{}{client}_{seq}_{id}_{since}",
+            self.cluster.0, self.payment
+        ));
         let create = || {
             let file = NamedTempFile::new_in(&self.directory)?;
             file.as_file().lock()?;
@@ -114,7 +116,10 @@ impl Unanswered {
             }
             let mut parts = rest.strip_prefix(&self.payment)?.split('_');
             let (client, seq) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-            Some((entry.path(), Key { client, seq, id: Some(parts.next()?.parse().ok()?) }))
+            let id = Some(parts.next()?.parse().ok()?);
+            // A record of release 0.3.0 ends here.
+            let since = parts.next().and_then(|it| it.parse().ok()).map(ReadToken);
+            Some((entry.path(), Key { client, seq, id, since }))
         };
         Ok(entries.into_iter().filter_map(parse).collect())
     }

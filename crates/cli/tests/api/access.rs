@@ -173,6 +173,7 @@ async fn every_documented_call_but_ping_needs_a_genuine_key() {
             signature: None,
             approval: None,
             since: None,
+            since_time_us: None,
         });
         let status = stranger.ledger().submit_batch(request).await.unwrap_err();
         assert_eq!(code(&status), ProblemCode::Unauthenticated);

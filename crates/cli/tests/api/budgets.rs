@@ -39,6 +39,7 @@ async fn send_long_links(member: &Caller) {
         signature: None,
         approval: None,
         since: None,
+        since_time_us: None,
         columns: None,
     }];
     let (sender, mut responses) = member.submit().await.unwrap();

@@ -192,6 +192,7 @@ pub(crate) fn batch(seq: u64, from: u64, to: u64, amount: u64) -> pb::Batch {
         signature: None,
         approval: None,
         since: None,
+        since_time_us: None,
         columns: None,
     }
 }

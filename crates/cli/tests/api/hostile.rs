@@ -101,6 +101,7 @@ async fn an_oversized_message_ends_only_its_own_call() {
             signature: None,
             approval: None,
             since: None,
+            since_time_us: None,
         });
         assert_eq!(member.ledger().submit_batch(request).await.unwrap_err().code(), expected);
     }

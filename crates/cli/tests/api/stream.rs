@@ -65,6 +65,7 @@ async fn streams_that_each_keep_to_their_credit_wait_and_are_not_refused() {
                     signature: None,
                     approval: None,
                     since: None,
+                    since_time_us: None,
                     columns: None,
                 }];
                 sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();

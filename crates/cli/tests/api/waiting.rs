@@ -94,6 +94,7 @@ fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
         signature: None,
         approval: None,
         since: None,
+        since_time_us: None,
         columns: None,
     }
 }

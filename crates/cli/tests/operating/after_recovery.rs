@@ -475,6 +475,7 @@ async fn a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks(
             signature: None,
             approval: None,
             since: None,
+            since_time_us: None,
             columns: None,
         }
     };

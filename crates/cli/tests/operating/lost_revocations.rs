@@ -140,6 +140,7 @@ async fn a_closed_replica_ends_a_members_stream() -> Result<()> {
         signature: None,
         approval: None,
         since: None,
+        since_time_us: None,
         columns: None,
     }];
     _ = sender.send(pb::SubmitRequest { batches, ping: 0 }).await;
@@ -330,6 +331,7 @@ async fn a_restore_changes_the_name_of_the_timeline() -> Result<()> {
                 signature: None,
                 approval: None,
                 since: None,
+                since_time_us: None,
                 columns: None,
             }];
             sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;

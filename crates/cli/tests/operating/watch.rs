@@ -94,6 +94,7 @@ async fn the_console_shows_data_to_the_operator_alone_and_changes_nothing() -> R
         signature: None,
         approval: None,
         since: None,
+        since_time_us: None,
     };
     let body = [&[0, 0, 0, 0, batch.encoded_len() as u8], &batch.encode_to_vec()[..]].concat();
     let get = ureq::get(url("/kestrel.v1.Ledger/SubmitBatch")).force_send_body();

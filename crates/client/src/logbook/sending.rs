@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_api::pb::{GetClientResponse, SeqRange};
-use kestrel_types::{MemberId, Operation, Seq, TimelineId};
+use kestrel_types::{MemberId, Operation, ReadToken, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -139,8 +139,7 @@ impl Book {
 
     fn origin(&self, checked: &GetClientResponse) -> Origin {
         let origin = Origin::named(self.number, TimelineId(checked.timeline()), checked.height);
-        // Checksums that were left out rule nothing out.
-        Origin { since: Some(if checked.truncated() { 0 } else { checked.height }), ..origin }
+        Origin { since: ReadToken(checked.height).into(), ..origin }
     }
 
     /// Syncs the file. Gives the ledger's height and timeline, unless the file is behind it.

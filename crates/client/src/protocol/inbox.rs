@@ -11,6 +11,7 @@ use std::{
 use kestrel_types::{BATCH_REQUESTS_MAX, Outcome, Place, Request, TimelineId};
 
 use crate::error::Error;
+use crate::since::SinceFields;
 
 /// A draft takes requests for this fraction of the deadline, which bounds how early its last one's
 /// falls. So those that pile up behind the credit leave in few batches.
@@ -50,19 +51,31 @@ pub struct Origin {
     pub(crate) is_named: bool,
     /// The block that a log must hold before it takes them.
     pub(crate) after_height: u64,
-    /// A height above which any earlier use of their payment ids must lie.
-    pub(crate) since: Option<u64>,
+    /// A point before any earlier use of their payment ids.
+    pub(crate) since: SinceFields,
 }
 
 impl From<u64> for Origin {
     fn from(client: u64) -> Self {
-        Self { client, timeline: None, is_named: false, after_height: 0, since: None }
+        Self {
+            client,
+            timeline: None,
+            is_named: false,
+            after_height: 0,
+            since: SinceFields::default(),
+        }
     }
 }
 
 impl Origin {
     pub(crate) fn named(client: u64, timeline: TimelineId, after_height: u64) -> Self {
-        Self { client, timeline: Some(timeline), is_named: true, after_height, since: None }
+        Self {
+            client,
+            timeline: Some(timeline),
+            is_named: true,
+            after_height,
+            since: SinceFields::default(),
+        }
     }
 }
 

@@ -53,6 +53,7 @@ impl Direct {
             signature: None,
             approval: None,
             since: None,
+            since_time_us: None,
         };
         let answers = self.ledger().submit_batch(self.sign(batch)).await?.into_inner().answers;
         if answers.len() != requests.len() {

@@ -28,10 +28,10 @@ pub struct IdSearch {
     found: Vec<u16>,
     /// The positions of the returns whose payments are yet to be searched for, the last first.
     returns: Vec<u16>,
-    /// Whether a block that may have one of the ids cannot be read.
+    /// Whether a block that may have one of the ids is unreadable.
     has_failed: bool,
-    /// Whether the ledger's table must stand in for such a block.
-    needs_table: bool,
+    /// Whether this replica lacks such a block.
+    has_gap: bool,
 }
 
 /// The work that takes an admitted batch towards the log. Every batch must enter this way.
@@ -58,7 +58,7 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Wo
         returns,
         found: Vec::new(),
         has_failed: false,
-        needs_table: false,
+        has_gap: false,
     };
     if search.is_done() {
         search.finish(history)
@@ -99,11 +99,7 @@ impl IdSearch {
             Ok(is_used) => self.found.extend(is_used.then_some(at)),
             // The sender has said that the id cannot be in that gap.
             Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}
-            Err(Unavailable::Missing(_))
-                if self.batch.requests[usize::from(at)].number().is_some() =>
-            {
-                self.needs_table = true
-            }
+            Err(Unavailable::Missing(_)) => self.has_gap = true,
             Err(Unavailable::Unfinished) => self.doubtful.push((at, id)),
             Err(_) => self.has_failed = true,
         }
@@ -127,27 +123,20 @@ impl IdSearch {
 
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
-        let Self { submission, mut batch, doubtful, mut found, has_failed, needs_table, .. } = self;
-        if has_failed || needs_table && history.has_ledger_forgotten_ids() || !doubtful.is_empty() {
+        let Self { submission, mut batch, doubtful, mut found, has_failed, has_gap, .. } = self;
+        let has_forgotten = history.has_ledger_forgotten_ids();
+        if has_failed || has_gap && has_forgotten || !doubtful.is_empty() {
             let why =
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
             return Work::Reply(Reply::Retry(submission.call(), why));
         }
-        if needs_table {
-            batch.annex.absent_through = Height(0);
-        }
         // The floor is read last, since it may have risen during the search.
-        if submission.since.unwrap_or_default() < history.ids_gone_through() {
-            if submission.since.is_some() {
-                found = ids_of(&batch).map(|(at, _)| at).collect();
-            } else if history.has_ledger_forgotten_ids() {
-                found.extend(batch.guarded_by_id_alone());
-                found.sort_unstable();
-                found.dedup();
-            } else if batch.guarded_by_id_alone().next().is_some() {
-                // The table must cover every height. Execution holds the batch back if it no longer does.
-                batch.annex.absent_through = Height(0);
-            }
+        let is_past_retention = submission.since.unwrap_or_default() < history.ids_gone_through();
+        if is_past_retention && (has_forgotten || submission.since.is_some()) {
+            found = ids_of(&batch).map(|(at, _)| at).collect();
+        } else if is_past_retention || has_gap {
+            // The table must cover every height. Execution holds the batch back if it no longer does.
+            batch.annex.absent_through = Height(0);
         }
         batch.annex.repeats = found.into();
         Work::Replica(Event::Submit(submission.annexed(&batch)))

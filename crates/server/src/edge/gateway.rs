@@ -5,11 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::FutureExt;
 use kestrel_admission::{AdmissionControl, Offer, Quota, Refusal, turned_away};
 use kestrel_api::{Problem, pb};
 use kestrel_ledger::FinalState;
 use kestrel_node::{ExecutionWork, Work};
-use kestrel_replica::{CallId, Event, Freshness, Listener, Reply, Retry, Status, Submission};
+use kestrel_replica::{
+    CallId, Event, Freshness, Listener, NamedSince, Reply, Retry, Status, Submission,
+};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{
     Batch, ClusterId, ClusterKeys, Finality, Globals, Height, MemberId, ReplicaRole,
@@ -17,7 +20,7 @@ use kestrel_types::{
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
-use super::{bare_ids::BareIds, currencies::UnlistedOpenings};
+use super::{bare_ids::BareIds, currencies::UnlistedOpenings, since::Landmarks};
 use crate::{
     edge::snapshot_files::SnapshotFiles,
     net::{
@@ -36,9 +39,6 @@ use crate::{
     setup::{bootstrap, lockout::MemberLockout},
 };
 
-/// When a member that cannot pay for a linearizable read should come again.
-const BARRIER_RETRY_AFTER: Duration = Duration::from_millis(100);
-
 /// Submits, reads and watches, on behalf of clients. Cheap to clone.
 ///
 /// It checks only a member's limits: callers authenticate the member and bound the batch first.
@@ -49,6 +49,7 @@ pub struct Gateway {
     snapshot_files: Arc<SnapshotFiles>,
     storage: Storage,
     bare_ids: Arc<BareIds>,
+    landmarks: Arc<Landmarks>,
 }
 
 impl Gateway {
@@ -64,10 +65,11 @@ impl Gateway {
             snapshot_files: Arc::new(snapshot_files),
             storage,
             bare_ids: Arc::default(),
+            landmarks: Arc::default(),
         }
     }
 
-    /// The members that have lately sent this gateway payment ids that need a `since` and had none.
+    /// The members that have lately sent this gateway payment ids without `since`.
     pub(crate) fn members_without_since(&self) -> Vec<MemberId> {
         self.bare_ids.members(Instant::now())
     }
@@ -83,11 +85,11 @@ impl Gateway {
         self.submit_since(batch, None)
     }
 
-    /// Likewise, for payment ids that were first sent after the height `since`.
+    /// Likewise, for payment ids that were first sent after `since`.
     pub(crate) fn submit_since(
         &self,
         batch: &Batch,
-        since: Option<u64>,
+        since: Option<NamedSince>,
     ) -> impl Future<Output = Submitted> + use<> {
         let ((sender, receiver), listener) = (oneshot::channel(), Listener::default());
         let (member, offer) = (
@@ -117,24 +119,26 @@ impl Gateway {
         &self,
         member: MemberId,
         arrived_at: Instant,
-        submission: Submission,
+        mut submission: Submission,
         done: impl FnOnce(Ended) + Send + 'static,
     ) {
-        if submission.relies_on_ids && submission.since.is_none() {
+        if submission.has_ids && submission.named_since.is_none() {
             self.bare_ids.note(member, arrived_at);
         }
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
-        let since = submission.since.filter(|since| *since > self.final_height());
+        let named = submission.named_since;
+        submission.since = named.and_then(|since| self.obvious_height(since));
+        let unresolved = named.filter(|_| submission.since.is_none());
         let openings = UnlistedOpenings::of(member, &submission);
-        if since.is_none() && openings.is_none() {
+        if unresolved.is_none() && openings.is_none() {
             return self.search(submission);
         }
         let gateway = self.clone();
-        tokio::spawn(async move {
+        let mut check = Box::pin(async move {
             let checked = async {
-                if let Some(since) = since {
-                    gateway.reach_since(member, since).await?;
+                if let Some(since) = unresolved {
+                    submission.since = Some(gateway.height_of(member, since).await?);
                 }
                 if let Some(openings) = openings {
                     openings.ensure_repeats(&gateway).await?;
@@ -148,6 +152,10 @@ impl Gateway {
                 }
             }
         });
+        // A batch that need not wait keeps its place among those of its stream.
+        if (&mut check).now_or_never().is_none() {
+            tokio::spawn(check);
+        }
     }
 
     fn search(&self, submission: Submission) {
@@ -157,22 +165,8 @@ impl Gateway {
         }
     }
 
-    /// No token that this replica has given is higher.
-    fn final_height(&self) -> Height {
-        self.tokens().newest().height().max(self.history.newest())
-    }
-
-    /// Waits until `since` is final here, or refuses it. A payment that was recorded at or below its own `since`
-    /// would be hidden from the search for its repeat.
-    async fn reach_since(&self, member: MemberId, since: Height) -> Result<(), Retry> {
-        let freshness = if self.current_status().ordered >= since {
-            Freshness::AtLeast(since)
-        } else if self.admission().admit_barrier(self.monotonic(), member) {
-            Freshness::Linearizable
-        } else {
-            return Err(Retry::Overloaded(BARRIER_RETRY_AFTER));
-        };
-        if self.read(freshness).await? < since { Err(Retry::SinceUnreached) } else { Ok(()) }
+    pub(super) fn landmarks(&self) -> &Landmarks {
+        &self.landmarks
     }
 
     /// Fails at an observer, which orders nothing.

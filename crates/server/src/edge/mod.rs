@@ -8,4 +8,5 @@ pub(crate) mod grpc;
 pub(crate) mod http;
 pub(crate) mod port;
 pub(crate) mod service;
+mod since;
 pub(crate) mod snapshot_files;

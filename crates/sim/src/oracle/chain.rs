@@ -338,7 +338,7 @@ impl Chain {
     fn record_requests(&mut self, executed: &Executed) -> Checked<Vec<i64>> {
         check_timelines(executed)?;
         self.unrecorded.record(executed);
-        self.payment_ids.record(executed, self.floor())?;
+        self.payment_ids.record(executed)?;
         self.returns.record(executed, self.floor())?;
         let mut balances = self.tip().balances();
         let mut credit = |account: AccountId, amount| balances[account.0 as usize - 1] += amount;

@@ -17,28 +17,23 @@ pub(crate) fn is_sent_with_since(id: PaymentId) -> bool {
     id.0[0] % 2 == 1 && id.0[8..] == [0; 8]
 }
 
-/// Each use of each id in the final log. Only retention allows more than one, and only under a new number.
+/// The use of each id in the final log.
 #[derive(Default)]
 pub(crate) struct PaymentIds(BTreeMap<(MemberId, PaymentId), Vec<Use>>);
 
 type Use = (Operation, Outcome, Place);
 
 impl PaymentIds {
-    /// Takes in the next final block. `floor` is the first height that was retained by then.
-    pub(crate) fn record(&mut self, executed: &Executed, floor: Height) -> Checked {
+    /// Takes in the next final block.
+    pub(crate) fn record(&mut self, executed: &Executed) -> Checked {
         let mut effects = (0..).zip(&executed.effects);
-        for batch @ Batch { client, requests, annex, .. } in &executed.body.batches {
+        for Batch { client, requests, annex, .. } in &executed.body.batches {
             for ((at, request), (index, effect)) in (0..).zip(requests).zip(effects.by_ref()) {
                 let Some(id) = request.operation.payment_id() else { continue };
                 let uses = self.0.entry((client.member, id)).or_default();
                 let last = uses.last().map(|(.., place)| place.height);
-                let binding = last.filter(|height| {
-                    *height >= floor
-                        || is_sent_with_since(id)
-                        || batch.guarded_by_id_alone().any(|it| it == at)
-                });
                 // In a short run the ledger's table would hide a search that had missed the id.
-                let is_missed = binding.is_some_and(|it| it <= annex.absent_through)
+                let is_missed = last.is_some_and(|it| it <= annex.absent_through)
                     && !annex.repeats.contains(&at);
                 ensure!(
                     !is_missed || *effect == Effect::OtherTimeline,
@@ -46,7 +41,7 @@ impl PaymentIds {
                     "a gateway missed {id} at {last:?}"
                 );
                 if let Effect::Recorded(outcome) = *effect {
-                    ensure!(binding.is_none(), AtMostOnce, "{id} of {client:?} was applied twice");
+                    ensure!(last.is_none(), AtMostOnce, "{id} of {client:?} was applied twice");
                     uses.push((
                         request.operation.without_id().clone(),
                         outcome,

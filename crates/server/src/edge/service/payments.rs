@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
-use kestrel_replica::Retry;
+use kestrel_replica::NamedSince;
 use kestrel_store::history::{Feed, FeedEvent, PaymentName, PaymentQuery};
-use kestrel_types::{MemberId, MemberKey, Place, ReadToken, TEXT_BYTES_MAX};
+use kestrel_types::{Height, MemberId, MemberKey, Place, TEXT_BYTES_MAX};
 
 use super::{Service, access::View, cursor::place_of, feed, turned_away};
 
@@ -17,9 +17,16 @@ impl Service {
         key: &MemberKey,
         request: pb::FindPaymentsRequest,
     ) -> Result<pb::FindPaymentsResponse, Problem> {
-        let pb::FindPaymentsRequest { payment_id, reference, payer, since, cursor, token } =
-            request;
-        let mut height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
+        let pb::FindPaymentsRequest {
+            payment_id,
+            reference,
+            payer,
+            since,
+            since_time_us,
+            cursor,
+            token,
+        } = request;
+        let height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
         let id = payment_id.as_deref().map(kestrel_api::payment_id).transpose()?;
         if id.is_some() != reference.is_empty() || reference.len() > TEXT_BYTES_MAX {
             return Err(Invalid(
@@ -29,14 +36,13 @@ impl Service {
         }
         let timeline = self.check_cursor(key, cursor).await?;
         let start_of = |height| Place { height, index: 0 };
-        let since = since.map(|it| ReadToken(it).height());
-        if let Some(since) = since.filter(|since| *since > height) {
-            height = self.view(key, None, |view: View<'_>| Ok(view.height())).await?;
-            if since > height {
-                return Err(turned_away(Retry::SinceUnreached));
+        let since = match NamedSince::new(since, since_time_us) {
+            Some(since) => {
+                self.gateway.height_of(key.identity.member, since).await.map_err(turned_away)?
             }
-        }
-        let wanted = start_of(since.unwrap_or_default().next());
+            None => Height(0),
+        };
+        let (height, wanted) = (height.max(since), start_of(since.next()));
         // Only a first page may pass over what is past retention, since only it says so.
         let first_retained = || wanted.max(start_of(self.gateway.history().oldest()));
         let mut from = cursor.map_or_else(first_retained, |it| place_of(it).max(wanted));

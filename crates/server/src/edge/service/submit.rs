@@ -9,6 +9,7 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 use futures_util::{Stream, StreamExt};
 use kestrel_admission::{Refusal, Session, Taken, retry_some};
 use kestrel_api::{KEEP_ALIVE, Problem, ProblemCode, pb};
+use kestrel_replica::NamedSince;
 use kestrel_types::{Answer, Batch, ClientId, Denial, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
@@ -58,6 +59,7 @@ impl Service {
             created_s,
             currency,
             since,
+            since_time_us,
             client,
             seq,
             from,
@@ -75,6 +77,7 @@ impl Service {
             client,
             requests: vec![request],
             since,
+            since_time_us,
             timeline,
             signature,
             approval: None,
@@ -88,8 +91,9 @@ impl Service {
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
                 "the history that would hold this request is past retention: it may have settled. \
-                 A new payment id needs `since`: a height or read token from before its first \
-                 attempt, above which the history is retained",
+                 A new payment id needs a checked token in `since`, or a time in `since_time_us`, from \
+                 before its first attempt and within the retained history. After a recovery or a \
+                 restore, a plain height counts as at most the last that was kept",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
@@ -138,7 +142,7 @@ impl Service {
         key: &MemberKey,
         request: pb::SubmitBatchRequest,
     ) -> Result<Vec<Answer>, Problem> {
-        let since = request.since;
+        let since = NamedSince::new(request.since, request.since_time_us);
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = self.batch(key.identity, request);
         // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
