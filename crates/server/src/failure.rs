@@ -2,31 +2,15 @@
 
 use std::{
     backtrace::Backtrace,
-    env,
-    fmt::Display,
-    io,
+    env, io,
     os::unix::process::CommandExt,
     panic, process,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
 
+use kestrel_net::ConfigError;
 use kestrel_node::Fatal;
-
-/// What is wrong with a key, and what to do about it.
-#[derive(Debug, thiserror::Error)]
-#[error("`{key}`: {problem}. To mend it, {remedy}")]
-pub struct ConfigError {
-    pub(crate) key: String,
-    problem: String,
-    remedy: String,
-}
-
-impl ConfigError {
-    pub(crate) fn new(key: &str, problem: impl Display, remedy: impl Display) -> Self {
-        Self { key: key.into(), problem: problem.to_string(), remedy: remedy.to_string() }
-    }
-}
 
 /// Set once the operator has asked the process to stop, which a restart must not undo.
 pub(crate) static IS_STOPPING: AtomicBool = AtomicBool::new(false);

@@ -21,7 +21,7 @@ A replica signs a secret that is exported from the TLS session, with the key tha
 
 Python's gRPC, `curl` and most other libraries can check only a certificate. So a replica now has two. `tls.pem` has just the name that peers and the Rust client expect, who both demand
 the proof. The second has the names that the others expect: `replica-N.kestrel` and the hosts. It lies in `tls.key` with its own key, encrypted for the replica's signing key
-([`sealed.rs`](../../../crates/server/src/net/tls/sealed.rs)). That needs only the public key in the profile, so `kestrel certificate renew` still needs no replica's secret. No other client had to change.
+([`sealed.rs`](../../../crates/net/src/tls/sealed.rs)). That needs only the public key in the profile, so `kestrel certificate renew` still needs no replica's secret. No other client had to change.
 
 | Option that lost | |
 |---|---|

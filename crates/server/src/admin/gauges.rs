@@ -7,6 +7,10 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
+use kestrel_net::{
+    tls::{NEVER, Tls},
+    usage::Rate,
+};
 use kestrel_replica::{Admission, Clock, Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::ReplicaRole;
@@ -15,12 +19,7 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use super::copies::{Copies, count};
 use super::has_certificate_ended;
 use crate::{
-    ObserverReport, Versions, members_without_since,
-    net::{
-        tls::{NEVER, Tls},
-        usage::Rate,
-    },
-    peers::LinkState,
+    ObserverReport, Versions, members_without_since, peers::LinkState,
     runtime::dispatcher::Dispatcher,
 };
 
@@ -149,11 +148,11 @@ impl Gauges {
         let bytes = bytes.map(|(queue, bytes)| (queue, bytes as f64));
         page.gauges("queue_bytes", "What each bounded queue holds.", "queue", bytes)?;
         let jobs = [
-            ("log", dispatcher.log.len() as f64),
-            ("execution", dispatcher.execution.len() as f64),
-            ("archive", dispatcher.archive.len() as f64),
-            ("resolver", dispatcher.resolver.len() as f64),
-            ("snapshots", dispatcher.snapshots.len() as f64),
+            ("log", dispatcher.log.waiting() as f64),
+            ("execution", dispatcher.execution.waiting() as f64),
+            ("archive", dispatcher.archive.waiting() as f64),
+            ("resolver", dispatcher.resolver.waiting() as f64),
+            ("snapshots", dispatcher.snapshots.waiting() as f64),
         ];
         page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;
         let help = "The transfers that a member of weight one may have unanswered here.";

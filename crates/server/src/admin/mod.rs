@@ -36,6 +36,8 @@ use axum::{
     routing::{get, post},
 };
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use kestrel_edge::port;
+use kestrel_net::{listener::Listener, tls::Tls};
 use kestrel_replica::{Event, Standing, Status};
 use kestrel_types::{DiskState, ReplicaRole, Timestamp, Verifier};
 use prometheus_client::{encoding::text, registry::Registry};
@@ -44,11 +46,7 @@ use tokio::time::{sleep, timeout};
 
 use self::{copies::Copies, gauges::Gauges, growths::GrowthReport, hosts::Hosts};
 use crate::{
-    Config, Gateway, LinkDown, Report, Reports,
-    edge::port,
-    net::{listener::Listener, tls::Tls},
-    runtime::dispatcher::Dispatcher,
-    setup::host,
+    Config, Gateway, LinkDown, Report, Reports, runtime::dispatcher::Dispatcher, setup::host,
     write_secret,
 };
 

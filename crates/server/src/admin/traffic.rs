@@ -1,15 +1,16 @@
-//! Closes each window of the [`Usage`](crate::net::usage::Usage), and tells the log what stands out.
+//! Closes each window of the [`Usage`](kestrel_net::usage::Usage), and tells the log what stands out.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use kestrel_net::usage::Summary;
 use kestrel_replica::Status;
 use kestrel_types::quorum;
 use tokio::time::sleep;
 
-use crate::{net::usage::Summary, runtime::dispatcher::Dispatcher};
+use crate::runtime::dispatcher::Dispatcher;
 
 /// Each window writes at most two lines to the log.
 const WINDOW: Duration = Duration::from_secs(5);

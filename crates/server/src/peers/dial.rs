@@ -2,6 +2,13 @@
 
 use std::{convert::Infallible, io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
+use kestrel_net::{
+    identity::session,
+    listener::{KnownAddresses, Proof},
+    tcp,
+    tls::peer_name,
+    usage::Party,
+};
 use kestrel_replica::Event;
 use kestrel_transport::LinkKey;
 use kestrel_types::{Epoch, ReplicaId};
@@ -18,13 +25,6 @@ use super::{
     handshake::{self, Proofs},
     topology::{self, LinkKind},
     wire::{self, Broken, Frames, Greeting, TrafficClass},
-};
-use crate::net::{
-    identity::session,
-    listener::{KnownAddresses, Proof},
-    tcp,
-    tls::peer_name,
-    usage::Party,
 };
 
 const BACKOFF_MIN: Duration = Duration::from_millis(10);

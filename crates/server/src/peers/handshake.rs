@@ -10,11 +10,11 @@
 //! If the epochs differ, the end that is ahead sends handovers, and both hang up. That takes only a replica's
 //! certificate, since the end that is behind may not know the other's key. The next dial finds them agreed.
 
+use kestrel_net::identity::Identity;
 use kestrel_types::{Epoch, Handover, ReplicaId, Session, SessionProof, VerifyingKey, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use super::wire::{self, Broken};
-use crate::net::identity::Identity;
 
 /// More than the largest handover, and less than a stranger may send.
 const HANDOVERS_BYTES_MAX: usize = 32 << 10;

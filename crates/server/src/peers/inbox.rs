@@ -7,11 +7,10 @@
 
 use std::{cell::Cell, io, mem, time::Instant};
 
+use kestrel_net::{alarm::Alarm, mailbox::Charge};
 use kestrel_replica::{Event, WakeFilter};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
-
-use crate::net::{alarm::Alarm, mailbox::Charge};
 
 /// After this many rounds in a row, a thread that has other work leaves the rest to the protocol's own.
 const BORROWED_ROUNDS_MAX: usize = 3;

@@ -8,6 +8,7 @@
 
 use std::{convert::Infallible, io};
 
+use kestrel_net::mailbox::Budget;
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope, Event, Heartbeat, Message};
 use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, Term, codec};
 use tokio::{
@@ -21,7 +22,7 @@ use super::{
     outbox::Outbox,
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, TrafficClass},
 };
-use crate::{Failure, ObserverReport, Report, net::mailbox::Budget};
+use crate::{Failure, ObserverReport, Report};
 
 const ENVELOPE: u64 = 0;
 const REPORT: u64 = 1;

@@ -17,6 +17,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use kestrel_net::{
+    identity::Identity,
+    tls::{Tls, peer_name},
+};
 use kestrel_transport::{Estimate, Window};
 use kestrel_types::{ReplicaId, SESSION_LABEL, Session, SessionProof};
 use quinn_proto::{
@@ -30,10 +34,6 @@ use socket2::SockRef;
 use tokio::net::UdpSocket;
 
 use super::wire::SILENCE_MAX;
-use crate::net::{
-    identity::Identity,
-    tls::{Tls, peer_name},
-};
 
 /// The first packet of a connection must name this as its destination. It comes from the keys of a
 /// stream between the same two replicas, so no stranger can make a replica begin a handshake.

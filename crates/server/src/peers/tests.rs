@@ -3,6 +3,7 @@ mod rotation;
 use std::{net::TcpListener, time::Duration};
 
 use bytes::Bytes;
+use kestrel_net::{identity::Secrets, listener::Limits, tls::peer_name};
 use kestrel_replica::{Endpoint, Event, Message, RaftKind, RaftMessage, Route};
 use kestrel_types::{ClusterKeys, Digest, Height, Incarnation, Roster, SigningKey, Term, codec};
 use tokio::{
@@ -16,10 +17,7 @@ use super::{
     wire::{Broken, Greeting},
     *,
 };
-use crate::{
-    Authority,
-    net::{identity::Secrets, listener::Limits, tls::peer_name},
-};
+use crate::Authority;
 
 const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 
@@ -73,7 +71,7 @@ impl Rig {
             1000,
             Arc::new(tls),
             Arc::new(
-                crate::setup::lockout::MemberLockout::load(tempfile::tempdir().unwrap().path())
+                kestrel_edge::lockout::MemberLockout::load(tempfile::tempdir().unwrap().path())
                     .unwrap(),
             ),
             Arc::new(super::Inbox::new().unwrap()),

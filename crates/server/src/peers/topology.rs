@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use kestrel_net::membership::Membership;
 use kestrel_types::{ReplicaId, VerifyingKey};
 use tokio::time::{sleep, timeout};
 
 use super::{Peers, handshake::Proofs, wire::Broken};
-use crate::net::membership::Membership;
 
 /// A link that a new epoch has no place for lasts this much longer. It carries the last votes of the old epoch.
 const GRACE: Duration = Duration::from_secs(1);

@@ -1,74 +1,39 @@
-//! Shares one [`AdmissionControl`] among the server's threads, and keeps its members' limits current.
+//! Keeps admission control's accounts and its members' limits current as blocks become final.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use kestrel_admission::{AdmissionControl, Cost, Holder, Quota, Refusal};
-use kestrel_ledger::FinalState;
+use kestrel_admission::Cost;
+use kestrel_edge::admission::SharedAdmission;
 use kestrel_node::{ArchiveWork, ExecutionWork, Work};
 use kestrel_replica::{ArchiveJob, ExecutionJob};
 use kestrel_types::{Admin, FinalBlock, Height, MemberId, Operation};
-use parking_lot::{Mutex, MutexGuard};
 
-/// Clones share it.
-#[derive(Clone)]
-pub(crate) struct SharedAdmission(Arc<Mutex<AdmissionControl>>);
-
-/// One of a quota, until this is dropped.
-pub(crate) struct Permit(SharedAdmission, Holder, Quota);
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        self.0.lock().close(self.1, self.2);
+/// Charges the members for their batches in these blocks.
+pub(crate) fn charge(admission: &SharedAdmission, now: Duration, blocks: &[FinalBlock]) {
+    for executed in blocks.iter().map(|block| &block.executed) {
+        let costs = Vec::from_iter(executed.body.batches.iter().map(Cost::of));
+        admission.lock().on_final_block(now, executed.header.time, &costs);
     }
 }
 
-impl SharedAdmission {
-    pub(crate) fn new(control: AdmissionControl, state: &FinalState<'_>) -> Self {
-        let shared = Self(Arc::new(Mutex::new(control)));
-        shared.copy_limits(state, state.members());
-        shared
-    }
-
-    /// The replica's thread takes it too, so it must not be held for long.
-    pub(crate) fn lock(&self) -> MutexGuard<'_, AdmissionControl> {
-        self.0.lock()
-    }
-
-    pub(crate) fn open(&self, holder: Holder, quota: Quota) -> Result<Permit, Refusal> {
-        self.lock().open(holder, quota)?;
-        Ok(Permit(self.clone(), holder, quota))
-    }
-
-    pub(crate) fn charge(&self, now: Duration, blocks: &[FinalBlock]) {
-        for executed in blocks.iter().map(|block| &block.executed) {
-            let costs = Vec::from_iter(executed.body.batches.iter().map(Cost::of));
-            self.lock().on_final_block(now, executed.header.time, &costs);
+/// The look at the state that must follow `job` to keep the limits true, if any. A key is checked
+/// on the execution worker too, so a member's limits are here before its first batch.
+pub(crate) fn refresh_after(
+    admission: &SharedAdmission,
+    job: &ExecutionWork,
+) -> Option<ExecutionWork> {
+    let changed = match job {
+        ExecutionWork::Job(ExecutionJob::Install { wanted: true }) => None,
+        ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
+            Some(Some(changed_by(blocks)).filter(|it| !it.is_empty() || open_accounts(blocks))?)
         }
-    }
-
-    /// The look at the state that must follow `job` to keep the limits true, if any. A key is checked
-    /// on the execution worker too, so a member's limits are here before its first batch.
-    pub(crate) fn refresh_after(&self, job: &ExecutionWork) -> Option<ExecutionWork> {
-        let changed = match job {
-            ExecutionWork::Job(ExecutionJob::Install { wanted: true }) => None,
-            ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => Some(
-                Some(changed_by(blocks)).filter(|it| !it.is_empty() || open_accounts(blocks))?,
-            ),
-            _ => return None,
-        };
-        let shared = self.clone();
-        Some(ExecutionWork::Inspect(Box::new(move |state, _| match changed {
-            Some(changed) => shared.copy_limits(state, changed),
-            None => shared.copy_limits(state, state.members()),
-        })))
-    }
-
-    fn copy_limits(&self, state: &FinalState<'_>, members: impl IntoIterator<Item = MemberId>) {
-        self.lock().set_accounts(state.account_count() as u64);
-        self.lock().set_policy(state.globals().policy);
-        let limits = members.into_iter().filter_map(|id| Some((id, state.limits(id)?)));
-        limits.for_each(|(id, limits)| self.lock().set_limits(id, limits));
-    }
+        _ => return None,
+    };
+    let shared = admission.clone();
+    Some(ExecutionWork::Inspect(Box::new(move |state, _| match changed {
+        Some(changed) => shared.copy_limits(state, changed),
+        None => shared.copy_limits(state, state.members()),
+    })))
 }
 
 /// The height that `work` makes final, if that may revoke a key or change a member's limits.

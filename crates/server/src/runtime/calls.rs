@@ -1,31 +1,21 @@
 //! The clients' calls that wait for a reply from the replica.
 
-use std::{collections::HashMap, sync::atomic::AtomicU64, time::Instant};
+use std::{collections::HashMap, time::Instant};
 
 use kestrel_admission::turned_away;
-use kestrel_api::Problem;
+use kestrel_edge::replica::{Ended, OnEnded};
+use kestrel_net::mailbox::Budget;
 use kestrel_replica::{CallId, Reply, Retry};
-use kestrel_types::{Answer, Height, MemberId};
+use kestrel_types::{Height, MemberId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{net::mailbox::Budget, runtime::metrics::Metrics};
-
-/// One answer for each request of a batch, or why the batch must be sent again.
-pub type Submitted = Result<Vec<Answer>, Problem>;
-
-/// How a batch that the replica was given has ended.
-pub(crate) enum Ended {
-    /// It has its answers, or this attempt has recorded nothing.
-    Known(Submitted),
-    /// The replica has let go of it, and it may be recorded all the same.
-    Unknown(Problem),
-}
+use crate::runtime::metrics::Metrics;
 
 /// Whoever waits for a [`Reply`].
 pub(crate) enum Caller {
     /// With the time at which its batch arrived.
-    Submitter(MemberId, Instant, Box<dyn FnOnce(Ended) + Send>),
+    Submitter(MemberId, Instant, OnEnded),
     Reader(oneshot::Sender<Result<Height, Retry>>),
     /// It has been sent elsewhere, since the process is about to end.
     Dismissed,
@@ -33,7 +23,6 @@ pub(crate) enum Caller {
 
 /// The calls that have had no reply yet. Admission control bounds the batches, and the replica the reads.
 pub(crate) struct Calls {
-    pub(crate) opened: AtomicU64,
     pub(crate) waiting: Mutex<HashMap<CallId, Caller, foldhash::fast::RandomState>>,
     /// Those that wait for the replica's thread.
     pub(crate) reads: Budget,
@@ -44,7 +33,6 @@ pub(crate) struct Calls {
 impl Default for Calls {
     fn default() -> Self {
         Self {
-            opened: AtomicU64::new(0),
             waiting: Mutex::default(),
             reads: Budget::of_items(1 << 16),
             inspections: Budget::of_items(256),

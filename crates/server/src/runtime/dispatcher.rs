@@ -6,57 +6,34 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
+use kestrel_edge::tokens::RecentTokens;
+use kestrel_edge::{admission::SharedAdmission, lockout::MemberLockout};
+use kestrel_net::{beat::Parcels, mailbox::Mailbox};
+use kestrel_net::{clock::ProcessClock, suspension::SuspensionWatch};
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, ResolveWork, SnapshotWork, Work};
-use kestrel_replica::{Clock, Event, ExecutionJob, LogJob, Notice, Standing, Status};
-use kestrel_types::{Height, Timestamp};
-use nix::time::ClockId;
+use kestrel_replica::{Event, ExecutionJob, LogJob, Notice, Standing, Status};
+use kestrel_types::Height;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{
-    block_cost::{BlockCost, SMALL_BYTES_MAX, block_bytes},
-    suspension::SuspensionWatch,
-    tokens::RecentTokens,
-};
+use super::block_cost::{BlockCost, SMALL_BYTES_MAX, block_bytes};
 use crate::{
-    net::{beat::Parcels, mailbox::Mailbox},
     peers::{Peers, inbox::Inbox},
     runtime::{
-        admission::{SharedAdmission, access_change},
+        admission::{self, access_change},
         calls::Calls,
         metrics::Metrics,
     },
-    setup::{bootstrap::Bootstrap, lockout::MemberLockout},
+    setup::bootstrap::Bootstrap,
 };
 
 /// Planning the snapshot of a large ledger takes a while, but not this long.
 const SNAPSHOT_ROUND_MAX: Duration = Duration::from_secs(5);
 /// Longer than the time between two blocks under load.
 const HOUSEKEEPING_WAIT: Duration = Duration::from_millis(10);
-
-/// The process's clock, which starts when the process does.
-#[derive(Clone, Copy)]
-pub(crate) struct ProcessClock(pub(crate) Instant);
-
-impl ProcessClock {
-    pub(crate) fn clock(self) -> Clock {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let raw = ClockId::CLOCK_MONOTONIC_RAW.now().expect("the system has this clock").into();
-        Clock { monotonic: self.monotonic(), raw, wall: Timestamp(wall.as_micros() as u64) }
-    }
-
-    pub(crate) fn monotonic(self) -> Duration {
-        self.0.elapsed()
-    }
-
-    /// `None` if it is too far off ever to come.
-    pub(crate) fn instant(self, monotonic: Duration) -> Option<Instant> {
-        self.0.checked_add(monotonic)
-    }
-}
 
 /// All that the threads of one replica share.
 pub(crate) struct Dispatcher {
@@ -102,7 +79,7 @@ impl Dispatcher {
     ) -> Self {
         Self {
             process_clock,
-            suspensions: SuspensionWatch::new(),
+            suspensions: SuspensionWatch::default(),
             replica,
             log: Mailbox::default(),
             execution: Mailbox::default(),
@@ -172,7 +149,7 @@ impl Dispatcher {
                         blocks.iter().for_each(|block| self.tokens.add(&block.executed.header));
                         finalized.push(blocks.clone());
                     }
-                    let refresh = self.admission.refresh_after(&job);
+                    let refresh = admission::refresh_after(&self.admission, &job);
                     execution.extend(iter::once(job).chain(refresh));
                 }
                 Work::Reply(reply) => replies.push(reply),
@@ -200,9 +177,9 @@ impl Dispatcher {
         if is_brief && !self.log.borrow_receiver() {
             self.execution.wake();
         }
-        finalized
-            .iter()
-            .for_each(|blocks| self.admission.charge(self.process_clock.monotonic(), blocks));
+        finalized.iter().for_each(|blocks| {
+            admission::charge(&self.admission, self.process_clock.monotonic(), blocks)
+        });
         let final_blocks = finalized.iter().flat_map(|blocks| blocks.iter());
         final_blocks.for_each(|block| self.metrics.forgeries.note(&block.executed));
         resolving.into_iter().for_each(|call| self.admission.lock().on_resolving(call));

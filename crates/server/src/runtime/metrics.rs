@@ -1,8 +1,13 @@
 //! What is counted and timed as it happens. What can be read off at any moment is in
 //! `admin::gauges` instead.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use kestrel_edge::gateway::Meters;
+use kestrel_net::{
+    arrival::Lag,
+    usage::{BY_THE_LEDGER, Latencies, Party, Summary, Usage},
+};
 use kestrel_replica::{Notice, Retry, SpreadStep, TrustedBy};
 use kestrel_types::{Answer, Globals, MemberId, Outcome, Timestamp};
 use parking_lot::Mutex;
@@ -17,13 +22,7 @@ use prometheus_client::{
 };
 
 use super::forgery::Forgeries;
-use crate::{
-    Counters, Happening,
-    net::{
-        arrival::Lag,
-        usage::{BY_THE_LEDGER, Latencies, Party, Summary, Usage},
-    },
-};
+use crate::{Counters, Happening};
 
 const HAPPENINGS_MAX: usize = 8;
 /// Closest together around the wait that a wide-area network allows.
@@ -38,7 +37,7 @@ pub(crate) struct Metrics {
     pub(crate) usage: Usage,
     pub(crate) forgeries: Forgeries,
     /// That of a recent final state.
-    pub(crate) globals: Mutex<Option<Globals>>,
+    pub(crate) globals: Arc<Mutex<Option<Globals>>>,
     answers: Family<Label, Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
@@ -70,7 +69,7 @@ impl Metrics {
             connections: Gauge::default(),
             usage: Usage::default(),
             forgeries: Forgeries::new(),
-            globals: Mutex::default(),
+            globals: Arc::default(),
             answers: Family::default(),
             refusals: Family::default(),
             retries,
@@ -109,6 +108,17 @@ impl Metrics {
             spread_bytes "spread_bytes" "Bytes of batches that went past the leader's link, by step";
             waits "wait_seconds" "From a batch's arrival at this gateway to its final answer";
             rounds "worker_round_seconds" "One round of a worker; for `log`, a write and its fsync";
+        }
+    }
+
+    /// Those that the edge keeps.
+    pub(crate) fn for_edge(&self) -> Meters {
+        Meters {
+            connections: self.connections.clone(),
+            overloads: self.retries.get_or_create_owned(&[("reason", "overloaded")]),
+            usage: self.usage.clone(),
+            lag: self.lag.clone(),
+            globals: self.globals.clone(),
         }
     }
 

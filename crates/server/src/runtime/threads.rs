@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, thread};
 
+use kestrel_net::mailbox::Mailbox;
 use kestrel_node::{LogWorker, Node, Work, Worker};
 use kestrel_store::RealDisk;
 
@@ -14,7 +15,7 @@ use super::{
     executor::Executor,
     rounds::{self, Rounds},
 };
-use crate::{net::mailbox::Mailbox, setup::vmclock::VmClock};
+use crate::setup::vmclock::VmClock;
 
 /// Starts the threads. They run until the process ends.
 pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: &Arc<Dispatcher>) {

@@ -131,7 +131,7 @@ pub(crate) fn listen(key: &str, address: SocketAddr) -> Result<TcpListener, Fail
             ConfigError::new(key, problem, "give an address of this machine").into()
         }
     })?;
-    rustix::net::listen(&listener, crate::net::backlog::LENGTH as i32).map_err(io::Error::from)?;
+    rustix::net::listen(&listener, kestrel_net::backlog::LENGTH as i32).map_err(io::Error::from)?;
     Ok(listener)
 }
 

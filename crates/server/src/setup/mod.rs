@@ -1,12 +1,10 @@
 //! What a replica takes from its settings and its machine, and what it reports of itself.
 
-pub(crate) mod approvers;
 pub(crate) mod bootstrap;
 pub(crate) mod borrowed;
 pub(crate) mod config;
 pub(crate) mod created;
 pub(crate) mod host;
-pub(crate) mod lockout;
 pub(crate) mod prefault;
 pub(crate) mod report;
 pub(crate) mod restored;

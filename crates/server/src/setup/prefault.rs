@@ -6,7 +6,7 @@
 
 use std::{hint::black_box, thread, time::Duration};
 
-use crate::net::memory_size;
+use kestrel_net::memory_size;
 
 /// A little more than such a step takes.
 const BYTES_MAX: usize = 160 << 20;

@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeSet, collections::VecDeque, ops::RangeInclusive};
 
+use kestrel_net::usage::{Late, Summary};
 use kestrel_replica::{Room, Standing, Status};
 use kestrel_store::history::CopyProgress;
 use kestrel_types::{
@@ -14,10 +15,7 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    admin::growths::GrowthReport,
-    net::usage::{Late, Summary},
-};
+use crate::admin::growths::GrowthReport;
 
 /// Each voter's report, or `None` if nobody has reached it.
 pub type Reports = ReplicaMap<Option<Report>>;

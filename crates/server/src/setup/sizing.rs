@@ -1,8 +1,7 @@
 //! How much memory a ledger needs, and whether it has that.
 
+use kestrel_net::memory_size;
 use kestrel_node::Fatal;
-
-use crate::net::memory_size;
 
 /// An account's row and its share of the index.
 const ACCOUNT_BYTES_MIN: u64 = 80;

@@ -66,8 +66,3 @@ impl StoppedReplica {
         restored::adopt(&from, &self.data, || restored::is_restored(&self.config))
     }
 }
-
-/// The file beside a genesis that `kestrel migrate` wrote, with the header of the one it replaced.
-pub fn first_header_file(genesis: &str) -> String {
-    format!("{genesis}.first-header")
-}

@@ -2,9 +2,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use kestrel_net::tls::in_words;
 use kestrel_types::{DateStatus, Timestamp};
 
-use crate::{Report, Reports, net::tls::in_words};
+use crate::{Report, Reports};
 
 /// Clocks that agree, and a date that follows them, differ by less than this.
 const OFFSET_US_MAX: u64 = 10_000_000;

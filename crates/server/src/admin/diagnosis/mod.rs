@@ -9,16 +9,13 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use kestrel_net::{tls::in_words, usage::Late};
 use kestrel_replica::Standing;
 use kestrel_types::{DiskState, ReplicaId, Term, Timestamp, quorum};
 use serde::Serialize;
 
 use super::{copies::Copies, growths};
-use crate::{
-    ObserverReport, Report, Reports,
-    net::{tls::in_words, usage::Late},
-    setup::host::NO_BOOT_MARKER,
-};
+use crate::{ObserverReport, Report, Reports, setup::host::NO_BOOT_MARKER};
 
 /// A replica that takes longer than this over a block holds up whoever needs its vote.
 const SLOW_MS: f64 = 250.0;

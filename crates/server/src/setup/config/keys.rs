@@ -3,16 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use kestrel_api::handover;
+use kestrel_net::{
+    identity::{Identity, Secrets},
+    tls::{Credentials, Tls},
+};
 use kestrel_types::{ClusterKeys, SigningKey};
 
 use super::{Config, read, read_secret};
-use crate::{
-    ConfigError,
-    net::{
-        identity::{Identity, Secrets},
-        tls::{Credentials, Tls},
-    },
-};
+use crate::ConfigError;
 
 /// The file beside a replica's settings that holds the handovers. With it, a replica whose disk is empty
 /// finds the voters although all those in its settings are gone.

@@ -18,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use kestrel_net::memory_size;
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::RealDisk;
 use kestrel_types::{
@@ -29,7 +30,7 @@ use toml::{Table, Value};
 
 pub use self::keys::HANDOVERS_FILE;
 use self::observer::{ObserverSettings, parse_public_key};
-use crate::{ConfigError, net::memory_size};
+use crate::ConfigError;
 
 /// The sizes that a cluster may have. An even one would bear no more failures than the next below.
 pub const CLUSTER_SIZES: [usize; 4] = [1, 3, 5, 7];

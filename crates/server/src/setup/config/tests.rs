@@ -1,3 +1,4 @@
+use kestrel_net::tls::Tls;
 use kestrel_types::Digest;
 use tempfile::TempDir;
 
@@ -5,7 +6,6 @@ use kestrel_types::SigningKey;
 
 use super::*;
 use crate::Authority;
-use crate::net::tls::Tls;
 
 const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 

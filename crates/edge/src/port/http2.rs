@@ -1,0 +1,226 @@
+//! HTTP/2, on `h2` itself.
+//!
+//! hyper would do this too, but it starts a task for a call before anyone can refuse it, and it
+//! fixes a connection's flow-control window before anyone knows who is on it.
+
+use std::{
+    io::ErrorKind,
+    pin::pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use axum::{
+    body::HttpBody,
+    http::{Request, Response, request::Parts},
+};
+use futures_util::{FutureExt, future::poll_fn};
+use h2::{
+    Ping, PingPong, Reason, RecvStream, SendStream,
+    server::{self, SendResponse},
+};
+use http_body_util::BodyExt;
+use kestrel_net::{arrival, budget::Lease};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{
+    call::{Api, CHUNK_BYTES, Call, Chunk, SUBMIT_STREAM},
+    connection::Connection,
+    head,
+    inbound::{self, Inbound},
+    socket::Socket,
+};
+
+const STREAMS_MAX: u32 = 1024;
+/// HTTP/2 cannot tell a stranger of a lower bound and then raise it in time, so the rest are refused.
+/// Closing its connection would turn every flood of calls into a flood of handshakes, and to stop
+/// reading would keep the bodies from the calls that await them.
+const STRANGERS_STREAMS_MAX: usize = 16;
+const HEADERS_BYTES_MAX: u32 = 8 << 10;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// A stranger keeps the 64 KiB that every connection begins with.
+const MEMBER_WINDOW_BYTES: u32 = 4 << 20;
+/// A response is not asked for more while this much of it is unsent.
+const UNSENT_BYTES_MAX: usize = 128 << 10;
+/// Streams that were reset, and are remembered so that their late frames are no error.
+const RESET_STREAMS_MAX: usize = 128;
+/// What `h2` keeps for as long as the connection lasts, for each stream that it has held at once.
+const TABLES_BYTES: usize = 1 << 10;
+/// `h2` holds a stream that has ended for as long as one of its queues names it, and a caller that
+/// does not read can make that for ever. A connection is closed beyond this many streams.
+const KEPT_STREAMS_MAX: usize = 32 << 10;
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+const PING_TIMEOUT: Duration = Duration::from_secs(20);
+
+type Session = server::Connection<Socket, Chunk>;
+type Accepted = Result<(Request<RecvStream>, SendResponse<Chunk>), h2::Error>;
+
+/// Fails with the reason why the replica hung up, if it did.
+pub(super) async fn serve(
+    api: &Arc<Api>,
+    connection: &Arc<Connection>,
+    socket: Socket,
+) -> Result<(), &'static str> {
+    let handshake = server::Builder::new()
+        .max_concurrent_streams(STREAMS_MAX)
+        .max_concurrent_reset_streams(RESET_STREAMS_MAX)
+        .header_table_size(0)
+        .max_header_list_size(HEADERS_BYTES_MAX)
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .max_send_buffer_size(UNSENT_BYTES_MAX)
+        .handshake(socket);
+    let mut session: Session = connection.drive(handshake).await.map_err(|_| "failed_handshake")?;
+    let (pings, handle) =
+        (session.ping_pong().expect("nobody else has taken it"), connection.meter.handle.clone());
+    // Dropping the set ends the pings.
+    let mut keep_alive = JoinSet::new();
+    keep_alive.spawn(async move {
+        if falls_silent(pings).await {
+            handle.evict("silent");
+        }
+    });
+    accept(api, connection, session).await
+}
+
+/// Ends with the connection, or once a ping goes unanswered.
+async fn falls_silent(mut pings: PingPong) -> bool {
+    loop {
+        sleep(PING_INTERVAL).await;
+        match timeout(PING_TIMEOUT, pings.ping(Ping::opaque())).await {
+            Ok(Ok(_)) => {}
+            answer => return answer.is_err(),
+        }
+    }
+}
+
+async fn accept(
+    api: &Arc<Api>,
+    connection: &Arc<Connection>,
+    mut session: Session,
+) -> Result<(), &'static str> {
+    // Dropping the set ends the calls, and frees what they hold.
+    let mut calls = JoinSet::new();
+    let (mut tables, mut is_members) = (connection.meter.lease(0), false);
+    while let Some(accepted) = connection
+        .drive(poll_fn(|context| poll_accept(connection, &mut session, &mut tables, context)))
+        .await?
+    {
+        let (request, mut responder) = match accepted {
+            Ok(call) => call,
+            Err(error) if error.is_library() => return Err("protocol_error"),
+            Err(error) if error.get_io().is_some_and(|it| it.kind() == ErrorKind::InvalidData) => {
+                return Err("protocol_error");
+            }
+            Err(_) => break,
+        };
+        while calls.try_join_next().is_some() {}
+        let (mut head, body) = request.into_parts();
+        // A copy, because the original keeps alive the whole buffer that it arrived in.
+        let target = head.uri.path_and_query().and_then(|it| it.as_str().parse().ok());
+        head.uri = target.unwrap_or_default();
+        let admission = connection.admit(&head).await;
+        if connection.meter.member().is_some() {
+            if !std::mem::replace(&mut is_members, true) {
+                session.set_target_window_size(MEMBER_WINDOW_BYTES);
+                tables = connection.meter.lease(tables.bytes());
+            }
+        } else if calls.len() >= STRANGERS_STREAMS_MAX {
+            connection.meter.refused("too_many_calls");
+            responder.send_reset(Reason::REFUSED_STREAM);
+            connection.call_ended();
+            continue;
+        }
+        let call = Call::new(api, connection, &head, admission);
+        let (runtime, is_long_lived) =
+            (call.runtime(), is_members && head.uri.path() == SUBMIT_STREAM);
+        // Boxed, because a task that has ended keeps its size until it is joined.
+        let call =
+            arrival::scope(connection.read_quota.input.since(), run(call, head, body, responder));
+        if is_long_lived {
+            calls.spawn(api.members.settling.clone().run(Box::pin(call)).map(drop));
+        } else {
+            calls.spawn_on(Box::pin(call), &runtime);
+        }
+    }
+    Ok(())
+}
+
+/// Charges for `h2`'s tables of streams and of unsent frames, neither of which ever shrinks. It does
+/// so at every poll, since `h2` answers some streams by itself and never hands them over.
+fn poll_accept(
+    connection: &Connection,
+    session: &mut Session,
+    tables: &mut Lease,
+    context: &mut Context<'_>,
+) -> Poll<Result<Option<Accepted>, &'static str>> {
+    let (polled, kept) = (session.poll_accept(context), session.num_wired_streams());
+    let unsent = Arc::strong_count(&connection.chunks) - 1;
+    tables.grow_to(kept * TABLES_BYTES + unsent * CHUNK_BYTES);
+    if kept > KEPT_STREAMS_MAX { Poll::Ready(Err("holds_too_much_memory")) } else { polled.map(Ok) }
+}
+
+async fn run(call: Call, head: Parts, body: RecvStream, responder: SendResponse<Chunk>) {
+    let (body, pump) = inbound::split(body, call.connection.meter.lease(0));
+    let mut work = pin!(call.run(answer(&call, head, body, responder)));
+    // The pump runs even while the call waits for CPU time. Its own cost is a copy of what the
+    // connection has been charged for reading.
+    poll_fn(|context| {
+        pump.poll(context, call.connection.read_quota.input.since());
+        work.as_mut().poll(context)
+    })
+    .await;
+}
+
+/// `None` if the call was cut short. `h2` then resets the stream.
+async fn answer(
+    call: &Call,
+    head: Parts,
+    body: Inbound,
+    mut responder: SendResponse<Chunk>,
+) -> Option<()> {
+    let response = tokio::select! {
+        biased;
+        response = call.respond(head, body) => response,
+        _ = poll_fn(|context| responder.poll_reset(context)) => return None,
+    };
+    let (head, mut body) = response.into_parts();
+    let mut is_last = body.is_end_stream();
+    let mut stream = responder.send_response(Response::from_parts(head, ()), is_last).ok()?;
+    // A stream's encoder keeps a buffer for its largest message.
+    let mut encoder = call.connection.meter.lease(0);
+    while !is_last {
+        let frame = tokio::select! {
+            biased;
+            frame = body.frame() => frame,
+            _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+        };
+        is_last = frame.is_none() || body.is_end_stream();
+        let bytes = match frame.transpose().ok()?.map(|frame| frame.into_data()) {
+            Some(Ok(bytes)) => bytes,
+            Some(Err(frame)) => {
+                return stream.send_trailers(head::bounded(frame.into_trailers().ok()?)).ok();
+            }
+            None => Default::default(),
+        };
+        let (length, chunk) = (bytes.len(), call.chunk(bytes));
+        if !is_last {
+            encoder.grow_to(length);
+            until_room(&mut stream).await?;
+        }
+        stream.send_data(chunk, is_last).ok()?;
+    }
+    Some(())
+}
+
+/// Waits until the caller has read most of what was sent before.
+async fn until_room(stream: &mut SendStream<Chunk>) -> Option<()> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+    }
+    Some(())
+}

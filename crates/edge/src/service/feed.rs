@@ -1,0 +1,216 @@
+//! The history as it grows.
+//!
+//! A feed's whole state is its cursor, and it reads a page only when its transport asks for one.
+//! So a slow reader buffers nothing here and holds up nobody: it just reads older pages.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_api::{Invalid, Problem, ProblemCode, pb};
+use kestrel_store::history::{self, FeedEntry, FeedEvent, FeedQuery, Movement, Sent};
+use kestrel_types::{Effect, Height, MemberId, MemberKey, Place, Term};
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    History, Service,
+    access::{View, bad_key},
+    cursor::place_of,
+    live_feeds::Subscription,
+    retryable,
+    stream_watcher::Pass,
+};
+
+/// Keeps a page to about 200 KiB.
+const PAGE_TRANSFERS_MAX: usize = 1024;
+/// The longest between two pages, so that a reader can tell a quiet feed from a dead one.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// One reader of a member's feed.
+pub(crate) struct Feed {
+    service: Arc<Service>,
+    key: MemberKey,
+    /// The key was not revoked before this, if it is known. The stream watcher sees only what gets here.
+    confirmed_at: Option<std::time::Instant>,
+    member: MemberId,
+    next: Place,
+    /// The last block to read.
+    last: Height,
+    /// The one that `next` is a place in.
+    timeline: Term,
+    /// A reader that gave no cursor is told at once where it stands.
+    owes_cursor: bool,
+    /// Unset until the reader first waits.
+    subscription: Option<Subscription>,
+    only_events: bool,
+    takes_columns: bool,
+    pass: Pass,
+}
+
+impl Service {
+    pub(crate) async fn feed(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        request: pb::FeedRequest,
+    ) -> Result<Feed, Problem> {
+        if request.to_height.is_some() {
+            return Err(Invalid("a stream has no end: give `to_height` only to `ReadFeed`").into());
+        }
+        self.open_feed(key, request).await
+    }
+
+    async fn open_feed(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        request: pb::FeedRequest,
+    ) -> Result<Feed, Problem> {
+        let pass = self.issue_pass(key).await?;
+        let from = request.cursor.map(place_of);
+        let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
+        let (member, now) =
+            self.view_from(key, from.map(|it| it.height.previous().0), look).await?;
+        let timeline = self.check_cursor(key, request.cursor).await?;
+        let earliest = request.from_earliest().then(|| self.gateway.history().extent().oldest);
+        Ok(Feed {
+            service: self.clone(),
+            key: key.clone(),
+            confirmed_at: None,
+            member,
+            next: from.unwrap_or(Place { height: earliest.unwrap_or(now.next()), index: 0 }),
+            last: Height(request.to_height.unwrap_or(u64::MAX)),
+            timeline,
+            owes_cursor: from.is_none(),
+            subscription: None,
+            takes_columns: request.takes_event_columns(),
+            only_events: request.only_events(),
+            pass,
+        })
+    }
+
+    pub(crate) async fn read_feed(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        request: pb::FeedRequest,
+    ) -> Result<pb::FeedPage, Problem> {
+        self.open_feed(key, request).await?.page().await
+    }
+}
+
+impl Feed {
+    /// Waits for the next page.
+    pub(crate) async fn page(&mut self) -> Result<pb::FeedPage, Problem> {
+        let deadline = Instant::now() + SILENCE_MAX;
+        let final_height = self.service.gateway.current_status().final_header.height;
+        let mut page = pb::FeedPage::default();
+        let at_once = std::mem::take(&mut self.owes_cursor);
+        while !at_once
+            && is_empty(&page)
+            && self.next.height <= self.last
+            && Instant::now() < deadline
+        {
+            let cleared = self.wait_for_news(deadline).await;
+            // A tick marks the revoked before it clears a height, so this must come second.
+            if *self.pass.revoked.borrow() {
+                return Err(bad_key());
+            }
+            let Some(cleared) = cleared else { break };
+            page = self.read(cleared.min(self.last)).await?;
+        }
+        // A replica that survives a recovery keeps its streams. Resuming checks the cursor.
+        if self.service.gateway.current_status().timeline.first_term != self.timeline {
+            let detail = "the cluster has been recovered: resume from the last cursor";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        }
+        if is_empty(&page) && !self.service.gateway.replica().is_in_touch() {
+            let detail = "this replica is out of touch with a majority: resume on another";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        }
+        // An empty page says that nothing has happened, which a history that stands still cannot know.
+        let is_behind = !self.service.stream_watcher.has_cleared(final_height)
+            && self.next.height <= final_height.min(self.last);
+        if is_empty(&page) && !at_once && is_behind {
+            let detail = "this replica's history has fallen behind the ledger: resume on another";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        }
+        if !is_empty(&page) && !self.confirmed_at.is_some_and(|at| self.service.is_recent(at)) {
+            self.confirmed_at = Some(self.service.confirm(&self.key).await?);
+        }
+        Ok(pb::FeedPage { next: Some(self.service.cursor_at(self.next, self.timeline)), ..page })
+    }
+
+    /// Waits until the member may have something to read, or the deadline. Says how far it may read, if at all.
+    async fn wait_for_news(&mut self, deadline: Instant) -> Option<Height> {
+        let Self { member, only_events, next: Place { height: next, .. }, .. } = *self;
+        let follow = || self.service.live_feeds.follow(member, !only_events);
+        let Subscription { events, ticks, .. } = self.subscription.get_or_insert_with(follow);
+        let needs_ticks = !only_events || self.last.0 < u64::MAX;
+        let revoked = &mut self.pass.revoked;
+        let news = async {
+            tokio::select! {
+                _ = async { ticks.wait_for(|it| *it >= next).await.is_ok() }, if needs_ticks => {}
+                true = async { revoked.wait_for(|it| *it).await.is_ok() } => {}
+                _ = async { events.wait_for(|it| *it >= next).await.is_ok() } => {}
+            }
+        };
+        _ = timeout_at(deadline, news).await;
+        Some(Height::max(*ticks.borrow(), *events.borrow())).filter(|it| *it >= next)
+    }
+
+    async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
+        let Self { member, next: from, only_events, takes_columns, .. } = *self;
+        let (service, reader) = (&self.service, self.key.identity.member);
+        let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
+        let convert = move |page| convert(page, through, takes_columns);
+        let read = move |history: &History| history.feed_page(query).map(convert);
+        let page;
+        (page, self.next) = match service.gateway.history().live_page(query, through) {
+            Some(page) => convert(page),
+            None => service.read_history(reader, read).await?,
+        };
+        Ok(page)
+    }
+}
+
+/// The part of a page up to the block `through`, and where the next page starts.
+fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::FeedPage, Place) {
+    let next = page.next.min(Place { height: through.next(), index: 0 });
+    let entries = page.entries.into_iter().take_while(|one| one.place < next).map(entry).collect();
+    let events = &page.events[..page.events.partition_point(|one| one.height <= through)];
+    let mut event_columns = (takes_columns && !events.is_empty())
+        .then(|| Box::new(pb::EventColumns::with_capacity(events.len())));
+    event_columns.take_if(|all| !events.iter().all(|it| all.push(it.height, it.time, &it.event)));
+    let events = events.iter().take_while(|_| event_columns.is_none()).map(event).collect();
+    (pb::FeedPage { entries, events, event_columns, next: None }, next)
+}
+
+fn is_empty(page: &pb::FeedPage) -> bool {
+    page.entries.is_empty() && page.events.is_empty() && page.event_columns.is_none()
+}
+
+pub(super) fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {
+    pb::FeedEvent {
+        height: height.0,
+        index: event.index,
+        time_us: time.0,
+        event: Some(event.into()),
+    }
+}
+
+pub(super) fn entry(entry: FeedEntry) -> pb::FeedEntry {
+    let sent = |sent: Sent| (sent.client, &sent.request, Effect::Recorded(sent.outcome)).into();
+    let credit = |movement: Movement| pb::Credit {
+        leg: movement.leg.into(),
+        from: movement.from.map(|account| account.0),
+        to: movement.to.0,
+        amount: movement.amount.0,
+        reference: movement.reference.map(String::from).unwrap_or_default(),
+        payment_id: movement.payment_id.map(|id| id.to_string()),
+        returns: movement.returns.map(Into::into),
+        payer: entry.payer.map(|member| member.0),
+    };
+    pb::FeedEntry {
+        height: entry.place.height.0,
+        index: entry.place.index,
+        time_us: entry.time.0,
+        sent: entry.sent.map(sent),
+        received: entry.received.into_iter().map(credit).collect(),
+    }
+}

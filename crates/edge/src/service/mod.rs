@@ -1,0 +1,130 @@
+//! What each call of the public API means, and who may make it.
+//!
+//! gRPC and HTTP are both thin skins over this module, so they cannot differ in what they allow.
+//! It speaks the contract's own messages, and sees the replica only through its [`Gateway`]: there
+//! is no way from here to speculative state.
+//!
+//! ```text
+//! access    who is calling, and the one way to look at the state on their behalf
+//! keys      checks of keys that are not yet known to be good
+//! submit    batches in, answers out
+//! roster    the check of a change of the voters
+//! state     reads of the final state
+//! balances  all balances at one height
+//! listings  members, and a member's accounts, holds and offers
+//! days      statements and trial balances of business days
+//! history   reads of the final history
+//! feed      the history as it grows
+//! live feeds  the thread that reads their pages, and the task that wakes them for events
+//! continuity  whether this is the ledger that a caller's timeline or token is of
+//! cursor    where a feed or a statement goes on, and in which timeline
+//! backup    snapshots and blocks as they are stored, for the operator
+//! stream watcher   one coarse tick for all long-lived streams, which also tells who uses a revoked key
+//! status    the replica's view of itself
+//! ```
+
+mod access;
+mod approvers;
+mod backup;
+mod balance_proof;
+mod balances;
+mod continuity;
+mod cursor;
+mod days;
+mod feed;
+mod floor;
+mod history;
+mod keys;
+mod listings;
+mod live_feeds;
+mod payments;
+mod roster;
+mod state;
+mod status;
+mod stream_watcher;
+mod submit;
+
+use std::sync::Arc;
+
+use kestrel_admission::{Quota, retryable, turned_away};
+use kestrel_api::{Problem, ProblemCode};
+use kestrel_net::{arrival::Lag, budget::Budgets, usage::Usage};
+use kestrel_store::{HistoryReader, RealDisk};
+use kestrel_types::MemberKey;
+
+pub(crate) use self::access::bearer;
+use self::{
+    balances::Rewinds,
+    keys::{Against, KeyChecker},
+    live_feeds::LiveFeeds,
+    stream_watcher::{KeysInUse, StreamWatcher},
+};
+use crate::{admission::Permit, gateway::Gateway};
+
+type History = HistoryReader<RealDisk>;
+
+/// The largest body of a call that carries one batch.
+pub(crate) const BATCH_BYTES_MAX: usize = 512 << 10;
+/// The largest body of any other call. It may be read before the key is checked.
+pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
+
+/// The public API of one replica.
+pub struct Service {
+    gateway: Gateway,
+    keys_in_use: KeysInUse,
+    stream_watcher: Arc<StreamWatcher>,
+    live_feeds: Arc<LiveFeeds>,
+    rewinds: Arc<Rewinds>,
+    local_checks: KeyChecker,
+    current_checks: KeyChecker,
+    budgets: Arc<Budgets>,
+}
+
+impl Service {
+    /// Must be called on the runtime that is to serve the calls.
+    pub fn start(gateway: Gateway, budgets: Arc<Budgets>) -> Arc<Self> {
+        let keys = KeysInUse::default();
+        let stream_watcher = StreamWatcher::start(&gateway, keys.clone());
+        Arc::new(Self {
+            live_feeds: LiveFeeds::start(&gateway, stream_watcher.clone()),
+            stream_watcher,
+            rewinds: Rewinds::start(),
+            local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
+            current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),
+            gateway,
+            keys_in_use: keys,
+            budgets,
+        })
+    }
+
+    /// Takes a place for one batch outside a stream. A transport calls this before it reads the body.
+    pub(crate) async fn reserve_batch(&self, key: &MemberKey) -> Result<Permit, Problem> {
+        self.screen(key).await?;
+        self.gateway.must_vote()?;
+        self.gateway.open(key.identity, Quota::Batch)
+    }
+
+    pub(crate) fn budgets(&self) -> &Arc<Budgets> {
+        &self.budgets
+    }
+
+    /// How far the threads that serve members are behind.
+    pub fn lag(&self) -> &Lag {
+        self.gateway.lag()
+    }
+
+    pub(crate) fn usage(&self) -> &Usage {
+        self.gateway.usage()
+    }
+}
+
+/// What does not exist and what is another member's get the same words.
+fn not_found(what: &str) -> Problem {
+    Problem::new(ProblemCode::NotFound, format!("there is no such {what}, or it is not yours"))
+}
+
+fn retired() -> Problem {
+    let detail = "the operator has retired this client, which never used the sequence number, \
+                  so nothing was or will be applied under it";
+    Problem::new(ProblemCode::Retired, detail)
+}
