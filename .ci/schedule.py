@@ -180,16 +180,17 @@ def with_needs(name: str, steps: dict[str, Step]) -> set[str]:
 def main() -> int:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("steps", nargs="*", metavar="STEP", help="run only these, and the steps that they need")
+    parser.add_argument("--except", dest="left_out", nargs="+", default=[], metavar="STEP", help="run all but these")
     parser.add_argument("--list", action="store_true", help="list the steps")
     options = parser.parse_args()
     steps = read_steps()
     if options.list:
         print(*(f"{step.name:15} {step.about}" for step in steps.values()), sep="\n")
         return 0
-    if unknown := [name for name in options.steps if name not in steps]:
+    if unknown := [name for name in options.steps + options.left_out if name not in steps]:
         parser.error(f"no such step: {' '.join(unknown)}. See --list")
     named = options.steps or [step.name for step in steps.values() if not step.optional]
-    chosen = {needed for name in named for needed in with_needs(name, steps)}
+    chosen = {needed for name in named if name not in options.left_out for needed in with_needs(name, steps)}
 
     os.chdir(ROOT)
     LOGS.mkdir(parents=True, exist_ok=True)
