@@ -1,5 +1,5 @@
 # Verdict: holds (found)
-"""Three voters have been upgraded, and two observers still run 0.2.0. The operator's program activates rules 3, waits
+"""Three voters have been upgraded, and two observers still run 0.3.0. The operator's program activates rules 4, waits
 for the answer, and then promotes those observers in place of two voters.
 
 Promised (docs/guarantees.md, docs/roster.md): new voters must be ready, and able to run the rules. What happens: their
@@ -17,7 +17,7 @@ from cluster import KESTREL
 from core_kit import admit
 from disks_kit import CONTROL, Site, verdict, wait_for
 
-site = Site(os.environ["KESTREL_0_2"], init=["--bearer-only"]).found()
+site = Site(os.environ["KESTREL_PREVIOUS"], init=["--bearer-only"]).found()
 admit(site, 7, 8)
 site.program = KESTREL
 for i in site.all:
@@ -25,7 +25,7 @@ for i in site.all:
     site.start(i)
     assert site.ready(*site.running)
 wait_for(lambda: site.run("roster", "show").count(" yes ") == 5, "all five are ready")
-wait_for(lambda: site.run("rules", "show").count("2-3") == 3, "the voters can run rules 3")
+wait_for(lambda: site.run("rules", "show").count("2-4") == 3, "the voters can run rules 4")
 
 now = site.api(0, "/v1/operator/roster", member=0)
 keys = re.findall('public_key = "(.*)"', (site.dir / "cluster.toml").read_text())
@@ -34,7 +34,7 @@ founders = [
 ]
 replicas = founders + [it | {"votes": True} for it in now["roster"]["replicas"]]
 promotion = {"seq": "1", "admin": {"set_roster": {"epoch": "1", "previous": now["hash"], "replicas": replicas}}}
-activation = {"seq": "2", "admin": {"activate_rules": {"rules": 3, "without": []}}}
+activation = {"seq": "2", "admin": {"activate_rules": {"rules": 4, "without": []}}}
 if not CONTROL:
     for i in 7, 8:
         site.running[i].send_signal(signal.SIGSTOP)  # Otherwise they may exit first.

@@ -1,6 +1,6 @@
 # Verdict: holds (upgrade)
-"""Three voters have been upgraded, and two observers still run 0.2.0. The operator promotes those in place of two
-voters, and then activates rules 3, naming nobody. Both requests fall into one block.
+"""Three voters have been upgraded, and two observers still run 0.3.0. The operator promotes those in place of two
+voters, and then activates rules 4, naming nobody. Both requests fall into one block.
 
 Promised (docs/guarantees.md): new rules start only if all voters that are not named can run them. What happens: the
 activation is judged by the voters whose epoch that block ends. It settles, two of the three new voters exit with 78,
@@ -15,7 +15,7 @@ from cluster import KESTREL
 from core_kit import admit
 from disks_kit import CONTROL, Site, verdict, wait_for
 
-site = Site(os.environ["KESTREL_0_2"], init=["--bearer-only"]).found()
+site = Site(os.environ["KESTREL_PREVIOUS"], init=["--bearer-only"]).found()
 admit(site, 7, 8)
 site.program = KESTREL
 for i in site.all:
@@ -23,7 +23,7 @@ for i in site.all:
     site.start(i)
     assert site.ready(*site.running)
 wait_for(lambda: site.run("roster", "show").count(" yes ") == 5, "all five are ready")
-wait_for(lambda: site.run("rules", "show").count("2-3") == 3, "the voters can run rules 3")
+wait_for(lambda: site.run("rules", "show").count("2-4") == 3, "the voters can run rules 4")
 
 now = site.api(0, "/v1/operator/roster", member=0)
 keys = re.findall('public_key = "(.*)"', (site.dir / "cluster.toml").read_text())
@@ -32,7 +32,7 @@ founders = [
 ]
 replicas = founders + [it | {"votes": True} for it in now["roster"]["replicas"]]
 promotion = {"seq": "1", "admin": {"set_roster": {"epoch": "1", "previous": now["hash"], "replicas": replicas}}}
-activation = {"seq": "2", "admin": {"activate_rules": {"rules": 3, "without": []}}}
+activation = {"seq": "2", "admin": {"activate_rules": {"rules": 4, "without": []}}}
 answers = []
 for requests in [[promotion], [activation]] if CONTROL else [[promotion, activation]]:
     assert site.ready(0)
@@ -41,4 +41,4 @@ print(answers)
 assert answers[0]["verdict"] == "settled"
 codes = site.exits(7, 8)
 print(f"The new voters' exit codes: {codes}. {site.status().get('summary')}")
-verdict(answers[1]["verdict"] == "settled" and "rules 3 were activated although most voters cannot run them")
+verdict(answers[1]["verdict"] == "settled" and "rules 4 were activated although most voters cannot run them")

@@ -31,7 +31,7 @@ async fn the_exit_code_tells_of_the_request_even_if_no_output_can_be_written() {
     assert!(said.contains("settled at") && said.contains("--seq 1"), "{said}");
 
     for (words, code) in
-        [(PAY, 0), ("hold release 1", 3), ("rules activate 4", 3), ("balance 30", 1)]
+        [(PAY, 0), ("hold release 1", 3), ("rules activate 5", 3), ("balance 30", 1)]
     {
         let status = command(&cluster, words).stdout(broken_pipe()).stderr(broken_pipe()).status();
         assert_eq!(status.unwrap().code(), Some(code), "{words}");
