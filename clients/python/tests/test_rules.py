@@ -255,13 +255,13 @@ def end_of(outbox: Outbox, request: Request, fails_over: bool, **reply: Any) -> 
     return batch.ends[0]
 
 
-def test_an_answer_with_a_stray_copy_is_never_refused_for_want_of_an_offer() -> None:
-    outbox, accept = Outbox(), Request(accept={"payer": 1, "payment_id": "a"})
-    no_offer, settled = Answer(refusal="REFUSAL_UNKNOWN_OFFER", height=5), Answer(height=6)
-    assert end_of(outbox, accept, False, answers=[no_offer]) == no_offer
-    for fails_over in True, False:
-        assert isinstance(end_of(outbox, accept, fails_over, answers=[no_offer]), Unknown)
-    assert end_of(outbox, accept, False, answers=[settled]) == settled
+def test_an_answer_is_never_refused_for_want_of_an_offer() -> None:
+    accept = Request(accept={"payer": 1, "payment_id": "a"})
+    # The second is how a gateway of release 0.3.0 says it.
+    for verdict, more in ("VERDICT_HISTORY_MISSING", {"retry": {}}), ("VERDICT_REFUSED", {}):
+        no_offer = Answer(verdict=verdict, refusal="REFUSAL_UNKNOWN_OFFER")
+        assert isinstance(end_of(Outbox(), accept, False, answers=[no_offer], **more), Unknown)
+    assert end_of(Outbox(), accept, True, answers=[Answer(height=6)]) == Answer(height=6)
 
 
 def test_a_retry_that_is_turned_away_for_good_leaves_the_outcome_unknown() -> None:

@@ -43,6 +43,10 @@ impl From<Answer> for pb::Answer {
             Answer::Denied(denial) => bare(denial.into()),
             Answer::Retired => bare(Verdict::Retired),
             Answer::Mistimed => bare(Verdict::Mistimed),
+            // Clients of release 0.3.0 could not read a new verdict.
+            Answer::NoOffer => {
+                ((Verdict::HistoryMissing, pb::Refusal::UnknownOffer.into()), Place::default())
+            }
         };
         let iso20022 = match answer {
             Answer::Final(Outcome::Refused(refusal), _) => refusal.iso20022().unwrap_or("").into(),
@@ -60,6 +64,8 @@ impl TryFrom<pb::Answer> for Answer {
         Ok(match answer.verdict() {
             Verdict::Conflict => Self::Conflict,
             Verdict::TooOld => Self::TooOld,
+            // A gateway of release 0.3.0 calls this a refusal.
+            _ if answer.refusal() == pb::Refusal::UnknownOffer => Self::NoOffer,
             Verdict::HistoryMissing => Self::HistoryMissing,
             Verdict::OverBound => Self::OverBound,
             Verdict::KeyRevoked => Self::KeyRevoked,

@@ -43,8 +43,6 @@ pub(crate) struct Inner {
     /// A client of the observers alone, which reads try first.
     pub(crate) observers: Option<Client>,
     pub(crate) started: Instant,
-    /// The timeline of the last page of the log that was read.
-    pub(crate) log_timeline: parking_lot::Mutex<Option<u64>>,
 }
 
 /// What a client has met so far.
@@ -143,7 +141,6 @@ impl Client {
             identity,
             observers,
             started: Instant::now(),
-            log_timeline: None.into(),
         }))
     }
 

@@ -166,9 +166,10 @@ pub enum Obstacle {
     /// One attempt failed for good, but another may have been recorded.
     #[error("an earlier attempt may have been recorded, although the last was turned away ({0})")]
     RepeatFailed(Arc<str>),
-    /// The offer has not been made, but an earlier copy of an answer would end it if it were made now.
+    /// The request answers an offer that the ledger does not know.
     #[error(
-        "the offer has not been made so far, but an earlier attempt may still arrive after it is"
+        "no such offer to this member is open, or has ended in the retained history. If one is made, an attempt \
+         that is still on its way may end it"
     )]
     StrayAnswer,
 }

@@ -18,6 +18,7 @@ impl Client {
 
     /// Accepts an offer to this member. The decision is *settled* exactly if the offer was paid, and its
     /// place is that of the offer's end. Any process of the member may call it again.
+    /// If the ledger knows no such offer, it is [`Error::Unknown`] at once, with [`StrayAnswer`](crate::Obstacle::StrayAnswer).
     pub fn accept(
         &self,
         payer: MemberId,

@@ -80,23 +80,21 @@ pub struct BalancePage {
 impl Client {
     /// The first page of the final log `from` one height `through` another, or through the newest.
     ///
-    /// It is [`Error::Recovered`] if this client's last page was of another timeline, and a block below `from` may have
-    /// been replaced. To go on from an earlier run's page, compare the two pages' timelines.
+    /// It is [`Error::Recovered`] if a recovery or a restore may have replaced a block below `from`. To go on from
+    /// earlier pages, call [`log_in`](Self::log_in).
     pub async fn log(&self, from: Height, through: Option<Height>) -> Result<LogPage, Error> {
-        let to_height = through.map(|height| height.0);
-        let request = pb::ReadLogRequest { from_height: from.0, to_height, timeline: None };
-        let last = *self.0.log_timeline.lock();
-        let timeline = match (self.log_page(request).await, last) {
-            (Err(Error::Recovered), Some(last)) => last,
-            (Err(Error::Recovered), None) => {
-                self.log_page(pb::ReadLogRequest { to_height: Some(0), ..request })
-                    .await?
-                    .timeline
-                    .0
-            }
-            (page, _) => return page,
-        };
-        self.log_page(pb::ReadLogRequest { timeline: Some(timeline), ..request }).await
+        self.log_page(None, from, through).await
+    }
+
+    /// Likewise, but it is [`Error::Recovered`] exactly if `timeline` has ended. Give that of the last page that you
+    /// have read, or if you have read none, the [present one](Self::timeline).
+    pub async fn log_in(
+        &self,
+        timeline: TimelineId,
+        from: Height,
+        through: Option<Height>,
+    ) -> Result<LogPage, Error> {
+        self.log_page(Some(timeline), from, through).await
     }
 
     /// The page after this one, or `None` if it was the last. It is [`Error::Recovered`] if a recovery or
@@ -105,19 +103,18 @@ impl Client {
         if page.next > page.through {
             return Ok(None);
         }
-        let (to_height, timeline) = (Some(page.through.0), Some(page.timeline.0));
-        let request = pb::ReadLogRequest { from_height: page.next.0, to_height, timeline };
-        self.log_page(request).await.map(Some)
+        self.log_in(page.timeline, page.next, Some(page.through)).await.map(Some)
     }
 
-    async fn log_page(&self, request: pb::ReadLogRequest) -> Result<LogPage, Error> {
-        let page = self.call(request, |to, it| async { operator(to).read_log(it).await }).await;
-        if page == Err(Error::Recovered) {
-            // The caller is told that this timeline has ended, and may then begin again anywhere.
-            self.0.log_timeline.lock().take_if(|it| Some(*it) == request.timeline);
-        }
-        let page = page?;
-        *self.0.log_timeline.lock() = page.timeline;
+    async fn log_page(
+        &self,
+        timeline: Option<TimelineId>,
+        from: Height,
+        through: Option<Height>,
+    ) -> Result<LogPage, Error> {
+        let (to_height, timeline) = (through.map(|it| it.0), timeline.map(|it| it.0));
+        let request = pb::ReadLogRequest { from_height: from.0, to_height, timeline };
+        let page = self.call(request, |to, it| async { operator(to).read_log(it).await }).await?;
         let block = |block: pb::LogBlock| {
             let entries = block.entries.into_iter().map(TryInto::try_into);
             let (height, time) = (Height(block.height), Timestamp(block.time_us));

@@ -39,7 +39,11 @@ impl Gateway {
     #[inline]
     pub(crate) fn obvious_height(&self, since: NamedSince) -> Option<Height> {
         let token = match since {
-            NamedSince::Token(token) if self.replica().tokens().at(token.height()) == Some(token) => token,
+            NamedSince::Token(token)
+                if self.replica().tokens().at(token.height()) == Some(token) =>
+            {
+                token
+            }
             NamedSince::OwnHeight(height) => height.into(),
             _ => return None,
         };

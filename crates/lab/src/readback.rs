@@ -15,8 +15,11 @@ pub(crate) async fn log_pages(
     through: Height,
 ) -> Result<Vec<LogPage>, Error> {
     let mut pages = Vec::new();
-    let mut next =
-        if from <= through { Some(operator.log(from, Some(through)).await?) } else { None };
+    let mut next = if from <= through {
+        Some(operator.log_in(operator.timeline(), from, Some(through)).await?)
+    } else {
+        None
+    };
     while let Some(page) = next {
         next = operator.log_after(&page).await?;
         pages.push(page);

@@ -395,7 +395,7 @@ impl World {
             match answer {
                 Answer::Final(_, place) => *token = place.height.max(*token),
                 // The number is recorded. That history gets filled in is demanded separately.
-                Answer::Conflict | Answer::TooOld | Answer::HistoryMissing => {}
+                Answer::Conflict | Answer::TooOld | Answer::HistoryMissing | Answer::NoOffer => {}
                 // Only filling the gaps would help, and these clients never do.
                 Answer::OverBound => {}
                 // The operator may never lift the one, and cannot undo the other.

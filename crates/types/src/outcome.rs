@@ -71,6 +71,9 @@ pub enum Answer {
     Mistimed,
     /// See [`Effect::Denied`]. It says nothing of other attempts, so it never means unpaid.
     Denied(Denial),
+    /// It answers an offer that is neither open nor has ended in the retained history. No block records that, so
+    /// another attempt may yet end an offer that is made later. Retryable.
+    NoOffer,
 }
 
 macro_rules! refusals {

@@ -125,7 +125,6 @@ class Client(Reports):
         # For each read that may lower the token, the highest block told of since it began. A void
         # token would hide that.
         self._heights_since = dict[object, int]()
-        self._log_timeline: int | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -264,6 +263,7 @@ class Client(Reports):
         """Accepts an offer of the member `payer`. It has `settled` exactly if the offer was paid.
 
         Any process of the member may call it again, and is told how and where the offer ended.
+        If the ledger knows no such offer, it raises `Unknown` at once.
         """
         return self._answer(Accept(payer, str(payment_id)))
 
@@ -572,34 +572,26 @@ class Client(Reports):
             cursor = Place(now.height, now.index)
         return Feed(self, cursor, only_events)
 
-    def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:
+    def log(
+        self, from_height: int = 1, to_height: int | None = None, *, timeline: int | None = None
+    ) -> Iterator[LogEntry]:
         """For the operator: every request in these final blocks, by default up to the newest.
 
-        It raises `Recovered` if a recovery or a restore may have replaced blocks that it gave,
-        also in this client's last call. To go on from an earlier run, compare `timeline()`.
+        It raises `Recovered` if a recovery or a restore may have replaced a block that it gave, or
+        one below `from_height`. A reader that goes on later should save `timeline()` before its
+        first call, and name that in each. It is then told exactly when that timeline ends.
         """
-        request = ledger_pb2.ReadLogRequest(from_height=whole(from_height), to_height=to_height)
+        request = ledger_pb2.ReadLogRequest(
+            from_height=whole(from_height), to_height=to_height, timeline=timeline
+        )
         while True:
-            page = self._log_page(request)
+            page = self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
             request.from_height, request.to_height = page.next_height, self._observe(page.to_height)
-            request.timeline = self._log_timeline = page.timeline
+            request.timeline = page.timeline
             for block in page.blocks:
                 yield from model.log_entries(block)
             if page.next_height > page.to_height:
                 return
-
-    def _log_page(self, request: ledger_pb2.ReadLogRequest) -> ledger_pb2.ReadLogResponse:
-        try:
-            return self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
-        except errors.Recovered:
-            if request.HasField("timeline"):
-                # The caller is told that it has ended, and may then begin again anywhere.
-                self._log_timeline = None
-                raise
-        empty = ledger_pb2.ReadLogRequest(from_height=request.from_height, to_height=0)
-        last = self._log_timeline
-        request.timeline = self._log_page(empty).timeline if last is None else last
-        return self._log_page(request)
 
     def balances(self, freshness: Freshness = "session") -> Iterator[BalancePage]:
         """For the operator: every balance. All pages are of one height."""

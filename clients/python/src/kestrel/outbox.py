@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from . import errors
 from .route import Replica
 from .since import NO_SINCE, Since
-from .strays import STRAY, Strays
 from .v1 import ledger_pb2, operation_pb2, problem_pb2
 from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
 
@@ -24,6 +23,10 @@ AMPLE_REQUESTS, ORDINARY_INTERVAL_MAX_S = 256, 0.03
 OVERTAKEN = (
     "not yet known: the cluster has been recovered, and may have forgotten a refusal. "
     "Send the request again only if you have not replaced it"
+)
+NO_OFFER = (
+    "not yet known: no such offer to this member is open, or has ended in the retained history. "
+    "If one is made, an attempt that is still on its way may end it"
 )
 SECOND_LEDGER = "the replica serves a timeline from before the last recovery"
 DENIALS = (operation_pb2.VERDICT_FORGED, operation_pb2.VERDICT_NOT_PERMITTED)
@@ -75,7 +78,6 @@ class Outbox:
         self._ids, self._sent_at = itertools.count(), -math.inf
         # Batches whose callers gave up. Their replicas still count them against the credit.
         self._given_up: dict[int, Batch] = {}
-        self._strays = Strays()
 
     def add(
         self,
@@ -115,12 +117,6 @@ class Outbox:
             batch.is_done.set()
             if batch.held_by:
                 self._given_up[batch.id] = batch
-                self._note_attempt(batch)
-
-    def _note_attempt(self, batch: Batch) -> None:
-        """An attempt has ended without an outcome."""
-        batch.is_repeat = True
-        self._strays.note(batch.requests.values())
 
     def recall(self, replica: Replica) -> None:
         """The stream to `replica` has ended, so the batches on it must be sent again."""
@@ -128,7 +124,7 @@ class Outbox:
         for batch in self.batches.values():
             if batch.held_by is replica:
                 batch.held_by = None
-                self._note_attempt(batch)
+                batch.is_repeat = True
 
     def next_message(
         self, now: float, gateway: Replica, timeline: int = 0, is_thin: bool = False
@@ -228,25 +224,24 @@ class Outbox:
     def _take_answers(self, batch: Batch, answers: Sequence[Answer], again: set[int]) -> None:
         del self.batches[batch.id]
         for position, (index, answer) in enumerate(zip(list(batch.requests), answers, strict=True)):
-            if position in again:
+            if answer.refusal == operation_pb2.REFUSAL_UNKNOWN_OFFER:
+                del batch.requests[index]
+                batch.ends[index] = errors.Unknown(NO_OFFER)
+            elif position in again:
                 batch.obstacle = (
                     f"number {batch.requests[index].seq}: {Verdict.Name(answer.verdict)}"
                 )
             else:
-                batch.ends[index] = self._end(batch, batch.requests.pop(index), answer)
+                del batch.requests[index]
+                is_open = batch.is_repeat and answer.verdict in DENIALS
+                batch.ends[index] = (
+                    _repeat_failed(Verdict.Name(answer.verdict)) if is_open else answer
+                )
         if batch.requests:
-            self._note_attempt(batch)
+            batch.is_repeat = True
             self._insert(batch)
         else:
             batch.is_done.set()
-
-    def _end(self, batch: Batch, request: Request, answer: Answer) -> End:
-        """What one attempt's answer says of its request."""
-        if not self._strays.confirm(request, answer):
-            return errors.Unknown(f"not yet known: {STRAY}")
-        if batch.is_repeat and answer.verdict in DENIALS:
-            return _repeat_failed(Verdict.Name(answer.verdict))
-        return answer
 
 
 def _repeat_failed(why: str) -> errors.Unknown:

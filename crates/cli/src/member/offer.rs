@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use kestrel_client::Error;
+use kestrel_client::{Error, Obstacle};
 use kestrel_types::{Currency, MemberId, Operation, Outcome, PaymentId, Reason};
 
 use super::{
@@ -100,9 +100,13 @@ async fn answer(session: &Session, answer: Operation, done: &str) -> Result<Exit
         }
         Ok(decision) => (3, describe(decision)),
         Err(error @ (Error::Invalid(_) | Error::Forbidden(_))) => return Err(error.into()),
-        Err(error @ Error::TooOld) => {
-            (5, advise(error, "No such offer is open, or has ended in the retained history."))
-        }
+        Err(Error::Unknown(delay)) if delay.obstacle == Obstacle::StrayAnswer => (
+            5,
+            advise(
+                Error::Unknown(delay),
+                "Check the id and the payer. `kestrel offer list` shows the open offers.",
+            ),
+        ),
         Err(error) => (5, advise(error, "It may still take effect. Repeat the command.")),
     };
     // The exit code speaks of the request, whatever becomes of the output.

@@ -30,6 +30,10 @@ async fn paid_and_held(bank: &Client) -> (i64, u64) {
     (FUNDS - account.balance.0, account.held.0)
 }
 
+fn finds_no_offer(end: Result<kestrel_client::Decision, Error>) -> bool {
+    matches!(end, Err(Error::Unknown(it)) if it.obstacle == kestrel_client::Obstacle::StrayAnswer)
+}
+
 #[tokio::test]
 async fn both_parties_and_nobody_else_learn_each_end() {
     let accounts = [(10, 1, FUNDS), (20, 2, 0), (30, 3, 0)];
@@ -46,10 +50,7 @@ async fn both_parties_and_nobody_else_learn_each_end() {
         );
     }
     for other in [&bank, &stranger] {
-        assert_eq!(
-            other.reject(BANK, id(0), closed()).await.unwrap().outcome,
-            Refused(Refusal::UnknownOffer)
-        );
+        assert!(finds_no_offer(other.reject(BANK, id(0), closed()).await));
     }
     assert_eq!(paid_and_held(&bank).await, (0, 10));
 
@@ -85,10 +86,7 @@ async fn both_parties_and_nobody_else_learn_each_end() {
         }
         assert!(matches!(stranger.receipt(end.place).await, Err(Error::NotFound(_))));
         assert_eq!(stranger.find_payments(&search, Linearizable).await, Ok(Default::default()));
-        assert_eq!(
-            stranger.accept(BANK, id(nth)).await.unwrap().outcome,
-            Refused(Refusal::UnknownOffer)
-        );
+        assert!(finds_no_offer(stranger.accept(BANK, id(nth)).await));
     }
     assert_eq!(paid_and_held(&bank).await, (5, 0));
     for (party, account) in [(&bank, PAYER), (&payee, AccountId(20))] {

@@ -129,14 +129,20 @@ async fn a_reader_of_the_log_is_told_once_that_its_blocks_were_given_up() -> Res
     cluster.terminate(survivor).await?;
     pay_singly(&cluster, 20, 1000).await?;
     let reader = cluster.client(MemberId::OPERATOR)?;
-    let next = reader.log(Height(1), None).await?.next;
+    let kestrel_client::LogPage { next, timeline, .. } = reader.log(Height(1), None).await?;
 
     lost.iter().for_each(|id| cluster.kill(*id));
     lose_disks(&cluster, &lost).await?;
     recover_as_advised(&cluster).await?;
     pay_singly(&cluster, 40, 7).await?;
-    assert_eq!(reader.log(next, None).await, Err(kestrel_client::Error::Recovered));
-    assert!(reader.log(next, None).await?.next > next);
+    for reader in [&reader, &cluster.client(MemberId::OPERATOR)?] {
+        assert_eq!(reader.log(next, None).await, Err(kestrel_client::Error::Recovered));
+        assert_eq!(
+            reader.log_in(timeline, next, None).await,
+            Err(kestrel_client::Error::Recovered)
+        );
+        assert!(reader.log_in(reader.timeline(), next, None).await?.next > next);
+    }
     Ok(())
 }
 

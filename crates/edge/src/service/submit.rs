@@ -105,6 +105,7 @@ impl Service {
                  same number. To close a gap, send each skipped number's own request, or a \
                  transfer of zero if it has none. The operator can raise the limit",
             )),
+            Answer::NoOffer => unreachable!("a transfer answers no offer"),
             Answer::KeyRevoked => Err(bad_key()),
             Answer::Suspended => Err(Refusal::Suspended.into()),
             Answer::Denied(denial) => Err(Problem::new(

@@ -267,6 +267,7 @@ impl Member {
                 | Answer::Suspended
                 | Answer::Retired
                 | Answer::Mistimed
+                | Answer::NoOffer
                 | Answer::Denied(_)),
             ) => {
                 self.recorder.add(begun_us, replica, Exchange::Failed(format!("{answer:?}")));

@@ -14,16 +14,12 @@ use std::{
     time::Duration,
 };
 
-use kestrel_replica::{
-    Event, Reply, Retry, Submission, Unresolved, found_no_offer, keep_decisions,
-};
+use kestrel_replica::{Event, Reply, Retry, Submission, Unresolved, keep_decisions};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{Attempt, Bookmark, Finder, Unavailable},
 };
-use kestrel_types::{
-    Answer, Batch, ClientId, Effect, Evidence, MemberId, Outcome, Place, Refusal, Request, codec,
-};
+use kestrel_types::{Answer, Batch, ClientId, Effect, Evidence, MemberId, Place, Request, codec};
 
 use super::IdSearch;
 use crate::{Fatal, Work, Worker};
@@ -222,13 +218,14 @@ fn look_up<D: Disk>(
     finder: &mut Finder<'_, D>,
     client: ClientId,
     request: &Request,
-    (effect, place): (Effect, Place),
+    effect: Effect,
 ) -> Result<Answer, Unavailable> {
     if let Some((payer, id, asked)) = request.operation.answer() {
-        return Ok(match finder.find_offer_end(payer, client.member, id)? {
-            Some((end, place)) => Answer::Final(end.outcome_of(asked), place),
-            None => Answer::Final(Outcome::Refused(Refusal::UnknownOffer), place),
-        });
+        return match finder.find_offer_end(payer, client.member, id) {
+            Ok(Some((end, place))) => Ok(Answer::Final(end.outcome_of(asked), place)),
+            Ok(None) | Err(Unavailable::Expired { .. }) => Ok(Answer::NoOffer),
+            Err(why) => Err(why),
+        };
     }
     let compare = |first: &Attempt| match request.operation.repeats(&first.operation) {
         true => Answer::Final(first.outcome, first.place),
@@ -278,7 +275,7 @@ impl Pending {
                     Err(why) => Err(why),
                 }
             }
-            _ => look_up(finder, client, request, (effect, self.next_place())),
+            _ => look_up(finder, client, request, effect),
         };
         self.answers.push(match answer {
             Ok(answer) => answer,
@@ -318,34 +315,17 @@ impl Pending {
         out(Work::Replica(Event::Resolved(self.unresolved.call)));
     }
 
-    /// Whether the request at this position answers an offer of which no end was found, and which may yet be made.
-    fn lacks_offer(&self, at: usize) -> bool {
-        found_no_offer(&self.answers[at])
-            || self.answers[at] == Answer::TooOld
-                && self.batch.requests[at].operation.answer().is_some()
-    }
-
-    /// Gives `instead` to each such request `from` this position on.
-    fn defer_answers(&mut self, from: usize, instead: Answer) {
-        for at in from..self.answers.len() {
-            if self.lacks_offer(at) {
-                self.answers[at] = instead;
-            }
-        }
-    }
-
     /// Another ordering must not record a request after a later one of its batch.
     fn may_be_ordered_again(&self) -> bool {
-        let Unresolved { effects, orderings, has_copies, .. } = &self.unresolved;
+        let Unresolved { effects, orderings, .. } = &self.unresolved;
         let last = effects.iter().rposition(|it| matches!(it, Effect::Recorded(_)));
-        let is_decided = |at| match self.answers[at] {
-            Answer::Final(..) | Answer::TooOld => !self.lacks_offer(at),
-            Answer::Conflict | Answer::Retired => true,
-            _ => false,
+        let is_decided = |answer: &Answer| {
+            matches!(
+                answer,
+                Answer::Final(..) | Answer::TooOld | Answer::Conflict | Answer::Retired
+            )
         };
-        *orderings < ORDERINGS_MAX
-            && (0..last.unwrap_or(0)).all(is_decided)
-            && !(*has_copies && (0..self.answers.len()).any(|at| self.lacks_offer(at)))
+        *orderings < ORDERINGS_MAX && self.answers[..last.unwrap_or(0)].iter().all(is_decided)
     }
 
     fn reply(mut self, out: &mut dyn FnMut(Work)) {
@@ -364,11 +344,11 @@ impl Pending {
         if let Some(at) =
             self.answers.iter().position(|it| matches!(it, Answer::OverBound | Answer::Mistimed))
         {
-            self.defer_answers(at, self.answers[at]);
-        }
-        if self.unresolved.has_copies {
-            // The offer may be made before the other copy is ordered, so the history cannot tell the outcome yet.
-            self.defer_answers(0, Answer::HistoryMissing);
+            let waiting = self.answers[at];
+            self.answers[at..]
+                .iter_mut()
+                .filter(|it| **it == Answer::NoOffer)
+                .for_each(|it| *it = waiting);
         }
         out(Work::Reply(Reply::Answered(self.unresolved.call, self.answers)));
         out(Work::Replica(Event::Resolved(self.unresolved.call)));

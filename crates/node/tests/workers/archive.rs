@@ -317,7 +317,6 @@ fn repeat(call: u64, heights: impl IntoIterator<Item = u64>) -> (Batch, Unresolv
         weight: 1,
         orderings: 1,
         earlier: Vec::new(),
-        has_copies: false,
         interest: Default::default(),
     };
     (batch, unresolved)

@@ -56,7 +56,6 @@ fn repeat(call: u64, batch: &Batch) -> Unresolved {
         weight: 1,
         orderings: 1,
         earlier: Vec::new(),
-        has_copies: false,
         interest: Default::default(),
     }
 }
@@ -136,7 +135,7 @@ fn a_search_through_many_blocks_takes_many_turns_and_ends() {
     let replies = resolve(&history, &disk, vec![repeat(1, &hostile), repeat(0, &honest)]);
     assert!(matches!(replies[0], (CallId(0), _, ..1_000_000)), "{replies:?}");
     let (_, answers, bytes) = &replies[1];
-    assert!(matches!(answers[..], [Answer::Final(Outcome::Refused(Refusal::UnknownOffer), _)]));
+    assert_eq!(answers[..], [Answer::NoOffer]);
     assert!(*bytes > 5_000_000, "{bytes}");
 }
 
@@ -260,9 +259,8 @@ fn a_second_ordering_neither_reverses_a_batch_nor_hides_a_decision() {
 }
 
 #[test]
-fn an_offer_is_not_called_unknown_while_another_copy_may_answer_it() {
+fn an_answer_that_finds_no_offer_is_never_final() {
     let mut sent = batch(0, [0]);
     sent.requests[0].operation = Operation::Accept { payer: MemberId(2), id: PaymentId([1; 16]) };
-    let job = Unresolved { has_copies: true, ..repeat(0, &sent) };
-    assert_eq!(reply_to(job), Some(vec![Answer::HistoryMissing]));
+    assert_eq!(reply_to(repeat(0, &sent)), Some(vec![Answer::NoOffer]));
 }

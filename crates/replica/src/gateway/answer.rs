@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place, Refusal, Term};
+use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place, Term};
 
 use super::Gateway;
 use crate::{
@@ -47,7 +47,7 @@ impl Gateway {
                         Some(_) => &[Effect::Recorded(Outcome::Settled)],
                         None => &effects[index..][..read.requests.len()],
                     };
-                    self.answer_batch(batch, (block.executed.header.term, first), effects, cx);
+                    self.answer_batch(batch, first, effects, cx);
                 }
                 (number, index) = (number + 1, index + read.requests.len());
             }
@@ -73,7 +73,7 @@ impl Gateway {
     fn answer_batch(
         &mut self,
         batch: Submission,
-        (term, first): (Term, Place),
+        first: Place,
         effects: &[Effect],
         cx: &mut Context<'_>,
     ) {
@@ -95,20 +95,10 @@ impl Gateway {
             keep_decisions(&mut answers, &batch.earlier);
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let has_copies = term < batch.last_copy_term;
             let Submission { bytes: batch, weight, interest, orderings, earlier, .. } = batch;
             let (effects, orderings) = (effects.into(), orderings + 1);
-            let job = Unresolved {
-                call,
-                batch,
-                first,
-                effects,
-                weight,
-                orderings,
-                earlier,
-                has_copies,
-                interest,
-            };
+            let job =
+                Unresolved { call, batch, first, effects, weight, orderings, earlier, interest };
             if self.resolving.is_empty() {
                 self.on_resolving(cx.now);
             }
@@ -129,15 +119,10 @@ impl Gateway {
     }
 }
 
-/// Whether it is the one refusal that no block records, and that therefore stops no other copy of its request.
-pub fn found_no_offer(answer: &Answer) -> bool {
-    matches!(answer, Answer::Final(Outcome::Refused(Refusal::UnknownOffer), _))
-}
-
 /// Restores the decisions of a batch's `earlier` ordering. A key that has been revoked since undoes none of them.
 pub fn keep_decisions(answers: &mut [Answer], earlier: &[Answer]) {
     for (answer, earlier) in answers.iter_mut().zip(earlier) {
-        if matches!(earlier, Answer::Final(..)) && !found_no_offer(earlier) {
+        if matches!(earlier, Answer::Final(..)) {
             *answer = *earlier;
         }
     }

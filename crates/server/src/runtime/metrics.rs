@@ -147,6 +147,7 @@ impl Metrics {
                 Answer::KeyRevoked => "key_revoked",
                 Answer::Suspended => "suspended",
                 Answer::Mistimed => "mistimed",
+                Answer::NoOffer => "unknown_offer",
                 Answer::Denied(denial) => denial.code(),
                 Answer::Retired => "retired",
             };

@@ -91,6 +91,7 @@ impl Answers {
             Answer::OverBound => (true, Some(Mark::OverBound)),
             Answer::Suspended => (true, Some(Mark::Suspended)),
             Answer::Denied(_) | Answer::Mistimed => (true, None),
+            Answer::NoOffer => (false, None),
             Answer::Retired => (chain.is_retired(client) && first.is_none(), Some(Mark::Retired)),
         };
         ensure!(

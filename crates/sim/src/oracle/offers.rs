@@ -22,6 +22,8 @@ pub(crate) struct Offers {
     open: BTreeMap<Name, (Transfer, Elapsed)>,
     /// Only retention allows a name more than one.
     ends: BTreeMap<Name, Vec<(OfferEnd, Place)>>,
+    /// Where an answer first found no open offer.
+    first_missed: BTreeMap<Name, Place>,
 }
 
 impl Offers {
@@ -49,6 +51,11 @@ impl Offers {
                 );
             }
             let Some((payer, id, asked)) = request.operation.answer() else { continue };
+            if effect == Effect::Duplicate {
+                self.first_missed
+                    .entry((payer, client.member, id))
+                    .or_insert(Place { height, index });
+            }
             let is_open = self.open.contains_key(&(payer, client.member, id));
             let is_right = match (effect, block.event(index)) {
                 (Effect::Recorded(outcome), Some(event)) => {
@@ -87,7 +94,7 @@ impl Offers {
         Ok(end)
     }
 
-    /// Checks what a batch of answers is told. The replica may call the history before `oldest` too old.
+    /// Checks what a batch of answers is told. The replica may lack the history before `oldest`.
     pub(crate) fn check_answers(
         &self,
         oldest: Height,
@@ -101,8 +108,11 @@ impl Offers {
                 request.operation.answer().expect("the batch has only answers");
             let ends = self.ends.get(&(payer, batch.client.member, id)).map_or(&[][..], |it| it);
             let is_right = match *answer {
-                Answer::Final(Outcome::Refused(Refusal::UnknownOffer), place) => {
-                    ends.iter().all(|(_, ended)| *ended > place)
+                Answer::NoOffer => {
+                    let missed = self.first_missed.get(&(payer, batch.client.member, id));
+                    missed.is_some_and(|missed| {
+                        ends.iter().all(|(_, ended)| ended > missed || ended.height < oldest)
+                    })
                 }
                 Answer::Final(outcome, place) => {
                     match outcome {
@@ -117,7 +127,6 @@ impl Offers {
                     ends.iter()
                         .any(|(end, ended)| (end.outcome_of(asked), *ended) == (outcome, place))
                 }
-                Answer::TooOld => oldest > Height(1),
                 // `Unrecorded` has demanded the reasons for these.
                 Answer::HistoryMissing | Answer::OverBound | Answer::Suspended => true,
                 _ => false,

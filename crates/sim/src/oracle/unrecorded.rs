@@ -40,6 +40,7 @@ impl Unrecorded {
                     Answer::HistoryMissing,
                     Effect::Duplicate | Effect::Retired | Effect::HeldBack(_),
                 )
+                | (Answer::NoOffer, Effect::Duplicate)
                 | (Answer::KeyRevoked, Effect::KeyRevoked)
                 | (Answer::Suspended, Effect::Suspended)
                 | (Answer::Mistimed, Effect::Mistimed) => true,

@@ -1,8 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_types::{
-    BATCH_REQUESTS_MAX, HoldId, MemberId, Operation, Outcome, PaymentId, Place, Refusal, Request,
-    Seq,
+    BATCH_REQUESTS_MAX, HoldId, MemberId, Operation, Outcome, PaymentId, Place, Request, Seq,
 };
 use parking_lot::Mutex;
 
@@ -233,22 +232,11 @@ fn a_retry_keeps_the_timeline_of_its_first_send_although_batches_are_merged() {
 }
 
 #[test]
-fn an_answer_with_a_stray_copy_is_never_refused_for_want_of_an_offer() {
-    let no_offer = Answer::Final(Outcome::Refused(Refusal::UnknownOffer), PLACE);
+fn an_answer_that_finds_no_offer_ends_at_once_and_undecided() {
     let mut bench = Bench::new(100);
-    let mut is_decided = |fails_over, answer| {
-        let operation = Operation::Accept { payer: MemberId(1), id: PaymentId([1; 16]) };
-        let request = Request { seq: Seq(0), operation };
-        bench.inbox.push(bench.now, &bench.sink, 0.into(), (request, 0));
-        if fails_over {
-            bench.flush(0, THERE);
-            bench.outbox.recall(THERE);
-        }
-        let id = bench.flush(0, HERE)[0].0;
-        bench.answer(id, &[answer])[0].1
-    };
-    assert!(is_decided(false, no_offer));
-    assert!(!is_decided(true, no_offer));
-    assert!(!is_decided(false, no_offer), "the copy outlives its call");
-    assert!(is_decided(false, SETTLED));
+    let operation = Operation::Accept { payer: MemberId(1), id: PaymentId([1; 16]) };
+    bench.inbox.push(bench.now, &bench.sink, 0.into(), (Request { seq: Seq(0), operation }, 0));
+    let id = bench.flush(0, HERE)[0].0;
+    assert!(!bench.answer(id, &[Answer::NoOffer])[0].1);
+    assert!(bench.outbox.is_empty());
 }
