@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use jiff::Timestamp;
 use kestrel_client::{Client, Error};
-use kestrel_types::Height;
+use kestrel_types::{Height, ReadToken};
 
 use super::SendError;
 use crate::{FileError, PaymentFile};
 
 /// Refuses a file whose dates the ledger has not reached, or whose earlier runs it may not retain. Returns the `since`
 /// that each payment must name, so that a floor which rises during the run cannot have it paid again.
-pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<Height, SendError> {
+pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<ReadToken, SendError> {
     if let Some(created) = file.created
         && !wait_for_date(client, created).await?
     {
@@ -25,14 +25,17 @@ pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<Height,
         due.check(time_of(client, None).await?)?;
     }
     match file.is_late {
-        true => Ok(below_floor(client).await?),
+        true => match below_floor(client).await? {
+            Height(0) => Ok(ReadToken(0)),
+            below => Ok(ReadToken::of_parent(&client.header(Some(below.next())).await?.0)),
+        },
         false => since(client, file).await,
     }
 }
 
 /// The last height that is past retention, if the file was made after it.
-pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<Height, SendError> {
-    match client.height_before(ledger_time(file.created.unwrap_or_default())).await {
+pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<ReadToken, SendError> {
+    match client.token_before(ledger_time(file.created.unwrap_or_default())).await {
         Err(Error::TooOld) => {}
         since => return Ok(since?),
     }

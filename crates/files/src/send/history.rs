@@ -105,13 +105,13 @@ impl Run<'_> {
         let (mut debits, mut entries, mut short_pages) = (Vec::new(), 0, 0);
         let (mut last, mut span, mut cursor) = (end, FIRST_SPAN_BLOCKS, None);
         let (mut limit, mut quickest) = (FIRST_PAGE_ENTRIES, Duration::MAX);
-        while last > self.since
+        while last > self.since.height()
             && entries < self.file.items.len() + FURTHER_ENTRIES_MAX
             && short_pages < SHORT_PAGES_MAX
         {
             let before = Height(last.0.saturating_sub(span));
             let period = Period {
-                from_height: (before > self.since).then(|| before.next()),
+                from_height: (before > self.since.height()).then(|| before.next()),
                 to_height: Some(last),
                 cursor,
                 limit: Some(limit),

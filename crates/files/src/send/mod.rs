@@ -17,7 +17,7 @@ use std::collections::{HashMap, HashSet};
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{EventKind, Height, OfferEnd, Operation, Refusal, TimelineId};
+use kestrel_types::{EventKind, Height, OfferEnd, Operation, ReadToken, Refusal, TimelineId};
 
 use self::{admit::Admission, bind::Sendable};
 pub use self::{
@@ -58,7 +58,7 @@ struct Run<'a> {
     /// Rows are sent only in the timeline of their claims, since a recovery may lose those.
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
-    since: Height,
+    since: ReadToken,
     /// The newest height when this run began.
     start: Height,
     progress: &'a dyn Fn(&'static str, usize),

@@ -122,7 +122,8 @@ impl Run<'_> {
     /// Raises `since` if the floor has risen and the file is still newer than it. Returns whether it did.
     async fn follow_floor(&mut self) -> bool {
         let before = self.since;
-        self.since = age::since(self.client, self.file).await.unwrap_or(before).max(before);
-        self.since > before
+        let now = age::since(self.client, self.file).await.ok();
+        self.since = now.filter(|it| it.height() > before.height()).unwrap_or(before);
+        self.since != before
     }
 }
