@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::Pin,
     sync::{
         Arc,
@@ -11,15 +12,18 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpStream, lookup_host},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 /// The kernel repeats a SYN ever more rarely, so after this long a new dial finds a machine sooner.
 const SYN_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How long one address of a name has to itself.
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(250);
 /// A client that waits for a handshake sends nothing. Only a TCP keep-alive then draws the reset from a
 /// machine that has lost power and come back. The kernel of a replica that is merely slow answers it.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -47,12 +51,29 @@ pub(crate) struct Tcp {
 
 impl Tcp {
     pub(crate) async fn connect(address: &str, answered: Answered) -> io::Result<Self> {
-        let addresses = Vec::from_iter(lookup_host(address).await?);
-        let stream = timeout(SYN_WAIT_MAX, TcpStream::connect(&addresses[..])).await;
-        let stream = stream.map_err(|_| io::ErrorKind::TimedOut)??;
+        let stream = dial_any(lookup_host(address).await?).await?;
         stream.set_nodelay(true)?;
         probe_after(&stream, PROBE_INTERVAL)?;
         Ok(Self { stream, answered: Some(answered) })
+    }
+}
+
+/// Dials each address as soon as the one before has failed or is late, and takes the first that answers. That is Happy
+/// Eyeballs (RFC 8305).
+async fn dial_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let (mut addresses, mut dials) = (addresses.peekable(), FuturesUnordered::new());
+    let mut failure = io::Error::other("the name has no address");
+    loop {
+        dials.extend(addresses.next().map(|it| timeout(SYN_WAIT_MAX, TcpStream::connect(it))));
+        tokio::select! {
+            ended = dials.next() => match ended {
+                Some(Ok(Ok(stream))) => return Ok(stream),
+                Some(Ok(Err(error))) => failure = error,
+                Some(Err(_)) => failure = io::ErrorKind::TimedOut.into(),
+                None => return Err(failure),
+            },
+            () = sleep(NEXT_ADDRESS_AFTER), if addresses.peek().is_some() => {}
+        }
     }
 }
 
