@@ -76,6 +76,12 @@ pub enum LogbookError {
          feed before you pay it under another number"
     )]
     UnknownName,
+    /// Release 0.1.0 paid this name with no payment id, and a recovery may have lost that.
+    #[error(
+        "the outcome is unknown: release 0.1.0 sent this name, a recovery has lost that, and a copy of the logbook \
+         may have paid it since. It is never sent again. Look for it in the feed before you pay it under another name"
+    )]
+    LostOldName,
     /// See [`Logbook::number`].
     #[error("a payment's name is one line of 1 to {NAME_BYTES_MAX} bytes")]
     InvalidName,
@@ -100,7 +106,12 @@ impl Logbook {
         path: impl AsRef<Path>,
     ) -> Result<Self, LogbookError> {
         let file = LogbookFile::open(path.as_ref(), client.identity().member, number)?;
-        let book = Arc::new(Book { client: client.clone(), number, file: file.into() });
+        let book = Arc::new(Book {
+            client: client.clone(),
+            number,
+            file: file.into(),
+            appending: Default::default(),
+        });
         let is_retired = book.check_at_opening().await?;
         Ok(Self { queue: Queue::start(Arc::clone(&book)), book, is_retired })
     }
@@ -165,6 +176,9 @@ pub struct Named {
 
 impl Named {
     /// Sends it, as [`Client::submit`] does. After [`Error::Unknown`], call this again.
+    ///
+    /// If an earlier run had this name, and a recovery has left no outcome of it, the first call is
+    /// [`Error::Recovered`] and sends nothing. Call it again unless you have replaced the payment.
     pub fn send(&self) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
         self.queue.submit(self.seq, self.operation.clone())
     }

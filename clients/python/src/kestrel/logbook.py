@@ -22,9 +22,18 @@ from typing import NoReturn, Self
 
 from . import model
 from .client import Client
-from .errors import Conflict, Invalid, KestrelError, LogbookError, Recovered, Retired, TooOld, Unknown
-from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, WITH_ID, WITHOUT_ID, LogbookFile
-from .logbook_v4 import MARKS, missing_fence
+from .errors import (
+    Conflict,
+    Invalid,
+    KestrelError,
+    LogbookError,
+    Recovered,
+    Retired,
+    TooOld,
+    Unknown,
+)
+from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, TIMELINE, WITH_ID, WITHOUT_ID, LogbookFile
+from .logbook_v4 import MARKS
 from .model import Decision, Operation, Recorded, whole
 from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
@@ -44,10 +53,24 @@ UNKNOWN_NAME = (
     "you pay it under another number"
 )
 
+LOST_OLD_NAME = (
+    "the outcome is unknown: release 0.1.0 sent this name, a recovery has lost that, and a copy of "
+    "the logbook may have paid it since. It is never sent again. Look for it in the feed before "
+    "you pay it under another name"
+)
+LOST_NAME = (
+    "a recovery or a restore may have lost this name's outcome, so it was not sent. "
+    "Submit it again unless you have replaced the payment"
+)
+
 # What takes the number of a refusal that a recovery has lost.
 FILLER = model.Transfer(0, 0, 0, "logbook: refused before a recovery")
 
 End = Decision | KestrelError
+
+
+class _Reported(Recovered):
+    """The end of a name that was not sent. Unlike a gateway's `Recovered`, it is not retried."""
 
 
 class Logbook:
@@ -98,6 +121,9 @@ class Logbook:
         """Sends `operation` under the number of `name`, which is one line of up to 256 bytes.
 
         Calling it again is always safe. A name that was refused is never sent again.
+
+        If an earlier run had this name, and a recovery has left no outcome of it, the first call
+        raises `Recovered` and sends nothing. Call it again unless you have replaced the payment.
         """
         [end] = self.submit_many([(name, operation)])
         if isinstance(end, KestrelError):
@@ -149,23 +175,34 @@ class Logbook:
     def _check(self) -> GetClientResponse | None:
         """The ledger's height and timeline, unless the file is behind it."""
         names = len(self._file.seqs)
-        while self._is_current(reply := self._all_used()):
-            if not reply.retired:
-                with self._lock:
-                    self._file.write_names(names)
+        if self._is_current(reply := self._all_used()):
+            if reply.retired:
+                return reply
+            with self._lock:
+                if self._write_names(reply.timeline, names):
                     # A signal handler may have closed it meanwhile.
                     self._file.require_open()
                     self._names_checked = max(self._names_checked, names)
-            needs_fence = self._file.old and not reply.retired
-            if not needs_fence or not (fence := missing_fence(self._number, reply.used)):
-                return reply
-            timeline, height = reply.timeline, reply.height
-            [end] = self._client._send(self._number, [fence], timeline, height, height)
-            # The next read shows what any of these means.
-            if not isinstance(end, Decision | Conflict | Recovered | Retired | TooOld):
-                raise end
+                    return reply
         self._names_checked = 0
         return None
+
+    def _write_names(self, timeline: int, last: int) -> bool:
+        """Makes the new names durable, unless a copy has meanwhile used the number of a command.
+
+        No id would tell the copy's command from an equal one, whose caller would be told of an
+        earlier effect.
+        """
+        commands = self._file.unsent_commands(last)
+        lines, are_free = self._file.write_names_in(timeline, last), not commands
+        try:
+            if commands:
+                again = self._all_used()
+                are_free = not again.retired and not any(_is_used(it, again) for it in commands)
+        finally:
+            if not are_free:
+                self._file.take_back(lines)
+        return are_free
 
     def _all_used(self) -> GetClientResponse:
         """Every range that was used by the answer's height."""
@@ -271,7 +308,7 @@ class Logbook:
         """Sends them until each has an end that a recovery or a stale `since` does not explain."""
         ends = self._attempt(requests, checked)
         retried = (Recovered,) if is_retry else (Recovered, TooOld)
-        doubtful = [nth for nth, end in enumerate(ends) if isinstance(end, retried)]
+        doubtful = [nth for nth, end in enumerate(ends) if type(end) in retried]
         if checked and doubtful:
             # A name may come twice, and one batch may have had it refused before a recovery.
             self._record_refusals(requests, ends)
@@ -301,11 +338,14 @@ class Logbook:
         if not checked:
             return [self._look_up(it, is_current=False) for it in requests]
         ends, sent, fillers = dict[int, End](), dict[int, Request](), set[int]()
+        reported = self._report_recovered(requests, checked)
         for nth, request in enumerate(requests):
             seq = request.seq
-            if checked.retired and seq > self._names_checked:
+            if doubt := self._doubt_about(request, checked):
                 end = self._look_up(request, is_current=False)
-                ends[nth] = LogbookError(UNKNOWN_NAME) if isinstance(end, LogbookError) else end
+                ends[nth] = LogbookError(doubt) if isinstance(end, LogbookError) else end
+            elif seq in reported:
+                ends[nth] = _Reported(LOST_NAME)
             elif seq not in self._file.refusals:
                 sent[nth] = request
             elif self._needs_filler(seq, checked):
@@ -318,12 +358,32 @@ class Logbook:
             self._number, [*sent.values()], timeline, height, height, BATCH_REQUESTS_MAX
         )
         ends.update(it for it in zip(sent, answers, strict=True) if it[0] not in fillers)
-        for nth, end in ends.items():
-            if isinstance(end, Decision) and _is_lost_old_payment(requests[nth], checked):
-                ends[nth] = self._look_up(requests[nth], is_current=False)
         return [
             ends.get(nth) or self._look_up(it, is_current=True) for nth, it in enumerate(requests)
         ]
+
+    def _doubt_about(self, request: Request, checked: GetClientResponse) -> str | None:
+        """Why nothing shows whether a copy of the file has paid this name, if that is so."""
+        if checked.retired and request.seq > self._names_checked:
+            return UNKNOWN_NAME
+        is_lost = _is_lost_old_payment(request, checked) and request.seq not in self._file.refusals
+        return LOST_OLD_NAME if is_lost else None
+
+    def _report_recovered(
+        self, requests: Sequence[Request], checked: GetClientResponse
+    ) -> set[int]:
+        """Notes the numbers that a recovery may have lost since an earlier run, and gives them."""
+        with self._lock:
+            lost = {
+                it.seq
+                for it in requests
+                if self._file.is_from_before(checked.timeline, it.seq)
+                and not (checked.retired or _is_used(it.seq, checked))
+                and not _is_lost_old_payment(it, checked)
+            }
+            if lost:
+                self._file.append([(TIMELINE, b"%d %d" % (checked.timeline, it)) for it in lost])
+            return lost
 
     def _needs_filler(self, seq: int, checked: GetClientResponse) -> bool:
         """The operator has no limit on gaps, and its key may be unable to send a transfer."""
@@ -381,7 +441,7 @@ def _is_used(seq: int, checked: GetClientResponse) -> bool:
 def _is_lost_old_payment(request: Request, checked: GetClientResponse) -> bool:
     """Whether release 0.1.0 paid it, and a recovery may have lost that.
 
-    It has no id, so the ledger would take a copy's equal payment under its number for this one.
+    It has no id, so nothing would keep a copy of the file from paying it too.
     """
     is_old = not request.payment_id and _kind_of(request) == WITH_ID
     return is_old and checked.timeline != 0 and not _is_used(request.seq, checked)

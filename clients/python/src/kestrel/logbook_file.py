@@ -4,6 +4,8 @@ kestrel logbook v5 member 1 client 7
 3fa81c02 > invoice-17                    has number 1, and is sent with a payment id
 91b7d4e0 - freeze-205                    has number 2, and its operation takes no id
 5be0a1f3 ! 1 90 0 insufficient_funds     number 1 was refused, at place 90:0
+6d02b9e7 @ 805306368                     the names that follow are first sent in this timeline
+c41e77a0 @ 805306368 2                   number 2 was reported as recovered, and may be sent in it
 07c55a9d > invoi                         torn, so never sent: dropped
 
 A name's line starts with 8 hex digits of its link: the BLAKE3 hash of the last name's link, in hex,
@@ -25,9 +27,9 @@ from .errors import LogbookError
 from .logbook_v4 import Group, Version4
 from .model import Decision, Place, payment_id_of
 
-WITH_ID, WITHOUT_ID, REFUSAL, CONVERSION = b"> ", b"- ", b"! ", b"^ "
+WITH_ID, WITHOUT_ID, REFUSAL, CONVERSION, TIMELINE = b"> ", b"- ", b"! ", b"^ ", b"@ "
 OLD_NEW_GROUP, OLD_SAME_GROUP = b"+ ", b"= "
-LINE = re.compile(rb"(\w{8})([ *])([->!^+=] )(.*)", re.DOTALL)
+LINE = re.compile(rb"(\w{8})([ *])([->!^@+=] )(.*)", re.DOTALL)
 SECTOR_BYTES = 512
 FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
 
@@ -52,6 +54,10 @@ class LogbookFile:
         self._length = 0
         # The lines of the last names, which are only in memory and so have never been sent.
         self._unwritten = list[bytes]()
+        # The timeline in which the names from each of these numbers on were first sent.
+        self._first_timelines = [(1, 0)]
+        # The timeline in which each of these was last reported as recovered.
+        self._reported_in = dict[int, int]()
         self._is_changing = False
         # A forked child would inherit a buffer, and write it out when it closes the file.
         self.raw = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0)
@@ -60,6 +66,8 @@ class LogbookFile:
         except BaseException:
             self.close()
             raise
+        # Only the file says what became of these before now.
+        self._names_at_opening = len(self.seqs)
 
     def _load(self, owner: str) -> None:
         try:
@@ -115,7 +123,7 @@ class LogbookFile:
         return has_lost_its_newline or bool(re.search(rb"(?m) !|( \d+){3} \S*$", lines))
 
     def _hash(self, last_link: str, kind: bytes, text: bytes) -> str:
-        before = self._first_link if kind in (REFUSAL, CONVERSION) else last_link
+        before = self._first_link if kind in (REFUSAL, CONVERSION, TIMELINE) else last_link
         return blake3(before.encode() + kind + text).hexdigest()
 
     def _read(self, line: bytes) -> bool:
@@ -131,6 +139,12 @@ class LogbookFile:
             self.refusals[int(seq)] = Decision(Place(int(height), int(position)), code)
         elif kind == CONVERSION:
             self._convert([int(it) for it in text.split()])
+        elif kind == TIMELINE:
+            timeline, *reported = map(int, text.split())
+            if reported:
+                self._reported_in[reported[0]] = timeline
+            else:
+                self._first_timelines.append((self._written() + 1, timeline))
         elif text in self.seqs:
             return False
         else:
@@ -170,6 +184,22 @@ class LogbookFile:
         """If such a number is used, a copy has used it, and no id shows for which name."""
         return seq > self._written() and not self.ids[seq]
 
+    def unsent_commands(self, last: int) -> list[int]:
+        """Those up to that number."""
+        return [it for it in range(self._written() + 1, last + 1) if self.is_unsent_command(it)]
+
+    def _timeline_of(self, seq: int) -> int:
+        first = next(it for start, it in reversed(self._first_timelines) if start <= seq)
+        return self._reported_in.get(seq, first)
+
+    def is_from_before(self, timeline: int, seq: int) -> bool:
+        """Whether an earlier run may have sent it in another timeline, and no refusal is known.
+
+        A file that has lost its last line may have had one.
+        """
+        is_open = seq <= self._names_at_opening and seq not in self.refusals
+        return is_open and self._timeline_of(seq) != timeline
+
     def add_names(self, entries: Sequence[tuple[bytes, bytes]]) -> None:
         """Gives each new name of that kind the next number, in memory."""
         with self._changing():
@@ -178,15 +208,30 @@ class LogbookFile:
                     self._unwritten.append(line := self._line(kind, name))
                     self._read(line)
 
-    def write_names(self, last: int) -> None:
-        """Makes the names up to that number durable, with one sync."""
+    def write_names(self, last: int) -> list[bytes]:
+        """Makes the names up to that number durable, with one sync, and gives their new lines."""
         with self._changing():
             count = max(last - self._written(), 0)
-            self._write_lines(self._unwritten[:count])
+            self._write_lines(lines := self._unwritten[:count])
             del self._unwritten[:count]
+            return lines
+
+    def write_names_in(self, timeline: int, last: int) -> list[bytes]:
+        """Likewise, for names that are about to be sent in `timeline`."""
+        if last > self._written() and self._timeline_of(last) != timeline:
+            self.append([(TIMELINE, b"%d" % timeline)])
+        return self.write_names(last)
+
+    def take_back(self, lines: Sequence[bytes]) -> None:
+        """Removes the last `lines` that were written, whose names have never been sent."""
+        with self._changing():
+            self._length -= sum(len(line) + 1 for line in lines)
+            self.raw.truncate(self._length)
+            os.fsync(self.raw.fileno())
+            self._unwritten[:0] = lines
 
     def append(self, entries: Sequence[tuple[bytes, bytes]]) -> None:
-        """Makes each refusal or conversion durable, with one sync."""
+        """Makes each line that is no name durable, with one sync."""
         with self._changing():
             self._write_lines(lines := [self._line(kind, text) for kind, text in entries])
             for line in lines:

@@ -8,8 +8,8 @@ star counts only while the ledger's marks have that sum. An odd number there ple
 The conversion adds a line with the numbers that are used by then. Those names go on without ids.
 A payment that was still on its way gets another such line once the ledger has recorded it.
 
-Before it sends, a converted file uses up the next binding's number with a fence, which stops any
-process of 0.1.0 that has a copy open. The fence has an id, so the checksum shows it for ever.
+Releases 0.2.0 and 0.3.0 used up the next binding's number with a fence. That has an id, so the
+checksum shows it.
 """
 
 import bisect
@@ -22,9 +22,8 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Retired, TooOld
-from .model import Transfer, payment_id_of, wire_request
+from .model import Transfer
 from .v1.ledger_pb2 import SeqRange
-from .v1.operation_pb2 import Request
 
 MARKS, BINDINGS = 1 << 51, 1 << 52
 # Each recovery may have left one binding above another copy's, so several are compared.
@@ -35,14 +34,6 @@ FENCE = Transfer(0, 0, 0, "logbook converted")
 def count_bindings(used: Sequence[SeqRange]) -> int:
     bindings = (it for it in used if it.first <= BINDINGS + 1 <= it.last)
     return next((it.last - BINDINGS - bool(it.id_sum) for it in bindings), 0)
-
-
-def missing_fence(number: int, used: Sequence[SeqRange]) -> Request | None:
-    if any(it.first >= BINDINGS and it.id_sum for it in used):
-        return None
-    fence = wire_request(BINDINGS + count_bindings(used) + 1, FENCE)
-    fence.payment_id = payment_id_of(f"fence of logbook {number}")
-    return fence
 
 
 class Group(NamedTuple):

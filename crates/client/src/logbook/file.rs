@@ -5,6 +5,8 @@
 //! 3fa81c02 > invoice-17                    has number 1, and is sent with a payment id
 //! 91b7d4e0 - freeze-205                    has number 2, and its operation takes no id
 //! 5be0a1f3 ! 1 90 0 insufficient_funds     number 1 was refused, at place 90:0
+//! 6d02b9e7 @ 805306368                     the names that follow are first sent in this timeline
+//! c41e77a0 @ 805306368 2                   number 2 was reported as recovered, and may be sent in this one
 //! 07c55a9d > invoi                         torn, so never sent: dropped
 //! ```
 //!
@@ -14,14 +16,14 @@
 //! A file of [version 4](super::version4) has more in its heading, and names of other kinds.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs::File,
     io::{self, Write},
     path::Path,
 };
 
 use kestrel_api::pb::SeqRange;
-use kestrel_types::{MemberId, Outcome, PaymentId, Place, Refusal, Seq};
+use kestrel_types::{MemberId, Outcome, PaymentId, Place, Refusal, Seq, TimelineId};
 
 use super::{
     LogbookError,
@@ -35,6 +37,7 @@ const WITH_ID: &str = "> ";
 const WITHOUT_ID: &str = "- ";
 const REFUSAL: &str = "! ";
 const CONVERSION: &str = "^ ";
+const TIMELINE: &str = "@ ";
 const OLD_NEW_GROUP: &str = "+ ";
 const OLD_SAME_GROUP: &str = "= ";
 
@@ -57,6 +60,12 @@ pub(super) struct LogbookFile {
     pub(super) judged_timeline: u64,
     /// Whether the last check failed to show that it may take new names.
     pub(super) is_in_doubt: bool,
+    /// How many names it held at the opening. Only the file says what became of those before then.
+    names_at_opening: u64,
+    /// The timeline in which the names from each of these numbers on were first sent.
+    first_timelines: BTreeMap<Seq, TimelineId>,
+    /// The timeline in which each of these was last reported as recovered.
+    reported_in: HashMap<Seq, TimelineId>,
     /// The lines of the last names, which are only in memory and so have never been sent.
     unwritten: Vec<String>,
     first_link: String,
@@ -109,7 +118,7 @@ impl LogbookFile {
         if own.hides_a_refusal(rest) {
             return Err(LogbookError::Damaged(sound.split(|&byte| byte == b'\n').count()));
         }
-        own.is_torn = !rest.is_empty();
+        (own.is_torn, own.names_at_opening) = (!rest.is_empty(), own.written());
         Ok(own)
     }
 
@@ -139,8 +148,11 @@ impl LogbookFile {
     }
 
     fn link(&self, kind: &str, text: &str) -> String {
-        let before =
-            if [REFUSAL, CONVERSION].contains(&kind) { &self.first_link } else { &self.last_link };
+        let before = if [REFUSAL, CONVERSION, TIMELINE].contains(&kind) {
+            &self.first_link
+        } else {
+            &self.last_link
+        };
         blake3::hash([before, kind, text].concat().as_bytes()).to_string()
     }
 
@@ -152,6 +164,7 @@ impl LogbookFile {
         match kind {
             REFUSAL => self.read_refusal(text)?,
             CONVERSION => self.read_conversion(text)?,
+            TIMELINE => self.read_timeline(text)?,
             _ if self.seqs.contains_key(text) => return None,
             _ => {
                 let id = PaymentId::from_name(&format!("logbook {} {text}", self.number));
@@ -176,6 +189,16 @@ impl LogbookFile {
         let place = Place { height: height.parse().ok()?, index: index.parse().ok()? };
         let outcome = Outcome::Refused(*Refusal::ALL.iter().find(|it| it.code() == code)?);
         self.refusals.insert(seq.parse().ok()?, Decision { outcome, place });
+        Some(())
+    }
+
+    fn read_timeline(&mut self, text: &str) -> Option<()> {
+        match text.split_once(' ') {
+            Some((timeline, seq)) => {
+                self.reported_in.insert(seq.parse().ok()?, timeline.parse().ok()?)
+            }
+            None => self.first_timelines.insert(Seq(self.written() + 1), text.parse().ok()?),
+        };
         Some(())
     }
 
@@ -242,6 +265,57 @@ impl LogbookFile {
         seq.0 > self.written() && self.payment_id(seq).is_none()
     }
 
+    /// Those up to the number `last`.
+    pub(super) fn unsent_commands(&self, last: u64) -> Vec<Seq> {
+        (self.written() + 1..=last).map(Seq).filter(|seq| self.is_unsent_command(*seq)).collect()
+    }
+
+    fn timeline_of(&self, seq: Seq) -> TimelineId {
+        let first = || self.first_timelines.range(..=seq).next_back().map(|(_, it)| it);
+        self.reported_in.get(&seq).or_else(first).copied().unwrap_or(TimelineId::FIRST)
+    }
+
+    /// Whether an earlier run may have sent this name in another timeline, and no refusal is known. A file that
+    /// has lost its last line may have had one.
+    pub(super) fn is_from_before(&self, timeline: TimelineId, seq: Seq) -> bool {
+        seq.0 <= self.names_at_opening
+            && !self.refusals.contains_key(&seq)
+            && self.timeline_of(seq) != timeline
+    }
+
+    /// Records that these names are reported as recovered, and may from now on be sent in `timeline`.
+    pub(super) fn record_reports(
+        &mut self,
+        timeline: TimelineId,
+        seqs: impl Iterator<Item = Seq>,
+    ) -> io::Result<()> {
+        for seq in seqs {
+            self.append(TIMELINE, &format!("{timeline} {seq}"))?;
+        }
+        self.sync()
+    }
+
+    /// As [`Self::write_names`], for names that are about to be sent in `timeline`.
+    pub(super) fn write_names_in(
+        &mut self,
+        timeline: TimelineId,
+        last: u64,
+    ) -> io::Result<Vec<String>> {
+        if last > self.written() && self.timeline_of(Seq(last)) != timeline {
+            self.append(TIMELINE, &timeline.to_string())?;
+        }
+        self.write_names(last)
+    }
+
+    /// Removes the last `lines` that were written, whose names have never been sent.
+    pub(super) fn take_back(&mut self, lines: Vec<String>) -> io::Result<()> {
+        let bytes: usize = lines.iter().map(String::len).sum();
+        self.change(|file| file.set_len(file.metadata()?.len() - bytes as u64))?;
+        self.unwritten.splice(..0, lines);
+        self.is_unsynced = true;
+        self.sync()
+    }
+
     /// Gives it the next number, in memory.
     pub(super) fn add_name(&mut self, name: &str, has_id: bool) -> io::Result<Seq> {
         self.file.as_ref().ok_or_else(closed)?;
@@ -250,14 +324,14 @@ impl LogbookFile {
         Ok(self.seqs[name])
     }
 
-    /// Makes the names up to the number `last` durable.
-    pub(super) fn write_names(&mut self, last: u64) -> io::Result<()> {
+    /// Makes the names up to the number `last` durable, and gives the lines that it has written.
+    pub(super) fn write_names(&mut self, last: u64) -> io::Result<Vec<String>> {
         let count = last.saturating_sub(self.written()) as usize;
         if count > 0 {
             self.write(&self.unwritten[..count].concat())?;
-            self.unwritten.drain(..count);
         }
-        self.sync()
+        let lines = self.unwritten.drain(..count).collect();
+        self.sync().map(|()| lines)
     }
 
     /// Makes a decision durable, if it is a refusal.

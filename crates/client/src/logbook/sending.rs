@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use kestrel_api::pb::{GetClientResponse, SeqRange};
-use kestrel_types::{MemberId, Operation, ReadToken, Seq, TimelineId};
+use kestrel_types::{MemberId, Operation, Outcome, ReadToken, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{LogbookError, file::LogbookFile, version4::missing_fence};
+use super::{LogbookError, file::LogbookFile};
 use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin, sender::remark};
 
 /// A file, and the client number that it is of.
@@ -15,6 +15,8 @@ pub(super) struct Book {
     pub(super) client: Client,
     pub(super) number: u64,
     pub(super) file: Mutex<LogbookFile>,
+    /// Held to add lines, since new names can be taken back only while they are the last.
+    pub(super) appending: tokio::sync::Mutex<()>,
 }
 
 /// What takes the number of a refusal that a recovery has lost.
@@ -34,11 +36,12 @@ struct Payment {
 }
 
 fn is_used(seq: Seq, checked: &GetClientResponse) -> bool {
-    checked.used.iter().any(|it| (it.first..=it.last).contains(&seq.0))
+    let at = checked.used.partition_point(|it| it.last < seq.0);
+    checked.used.get(at).is_some_and(|it| it.first <= seq.0)
 }
 
-/// Whether release 0.1.0 paid it, and a recovery may have lost that. It has no id, so the ledger
-/// would take a copy's equal payment under its number for this one.
+/// Whether release 0.1.0 paid it, and a recovery may have lost that. It has no id, so nothing would
+/// keep a copy of the file from paying it too.
 fn is_lost_old_payment(payment: &Payment, checked: &GetClientResponse) -> bool {
     payment.operation.takes_id()
         && payment.operation.payment_id().is_none()
@@ -59,6 +62,9 @@ impl Queue {
             while payments.recv_many(&mut waiting, usize::MAX).await > 0 {
                 let checked = book.check_before_sending().await.map_err(Error::from);
                 book.file.lock().is_in_doubt = !matches!(&checked, Ok(Some(it)) if !it.retired());
+                if let Ok(Some(checked)) = &checked {
+                    book.report_recovered(&mut waiting, checked);
+                }
                 for payment in waiting.drain(..) {
                     match &checked {
                         Ok(checked) => book.attempt(payment, checked.as_ref()),
@@ -111,30 +117,52 @@ impl Book {
         Ok(true)
     }
 
-    /// As [`Self::check`], once no process of release 0.1.0 can take a new name.
+    /// As [`Self::check`], and writes the new names.
     async fn check_before_sending(&self) -> Result<Option<GetClientResponse>, LogbookError> {
         let names = self.file.lock().seqs.len() as u64;
-        while let Some(reply) = self.check().await? {
-            if !reply.retired() {
-                let mut file = self.file.lock();
-                file.write_names(names)?;
-                file.names_checked = names;
-            }
-            let needs_fence = self.file.lock().old.is_some() && !reply.retired();
-            let Some((seq, fence)) =
-                needs_fence.then(|| missing_fence(self.number, &reply.used)).flatten()
-            else {
-                return Ok(Some(reply));
-            };
-            match self.client.submit_from(self.origin(&reply), seq, fence).await {
-                // The next read shows what any of these means.
-                Ok(_)
-                | Err(Error::Conflict | Error::Recovered | Error::Retired | Error::TooOld) => {}
-                Err(error) => return Err(error.into()),
-            }
+        let checked = match self.check().await? {
+            Some(reply) if reply.retired() => return Ok(Some(reply)),
+            Some(reply) => self.write_names(&reply, names).await?.then_some(reply),
+            None => None,
+        };
+        self.file.lock().names_checked = if checked.is_some() { names } else { 0 };
+        Ok(checked)
+    }
+
+    /// Makes the names up to `last` durable, unless a copy of the file has meanwhile used the number of a command.
+    /// No id would tell the copy's command from an equal one, whose caller would be told of an earlier effect.
+    async fn write_names(
+        &self,
+        checked: &GetClientResponse,
+        last: u64,
+    ) -> Result<bool, LogbookError> {
+        let _appending = self.appending.lock().await;
+        let commands = self.file.lock().unsent_commands(last);
+        let lines = self.file.lock().write_names_in(TimelineId(checked.timeline()), last)?;
+        if commands.is_empty() {
+            return Ok(true);
         }
-        self.file.lock().names_checked = 0;
-        Ok(None)
+        let again = self.client.all_used(self.number).await;
+        let are_free =
+            again.map(|it| !it.retired() && !commands.iter().any(|seq| is_used(*seq, &it)));
+        if are_free != Ok(true) {
+            self.file.lock().take_back(lines)?;
+        }
+        Ok(are_free?)
+    }
+
+    /// Ends the payments that a recovery may have lost since an earlier run. Each is sent only at its next call.
+    fn report_recovered(&self, waiting: &mut Vec<Payment>, checked: &GetClientResponse) {
+        let (mut file, timeline) = (self.file.lock(), TimelineId(checked.timeline()));
+        let lost = Vec::from_iter(waiting.extract_if(.., |it| {
+            file.is_from_before(timeline, it.seq)
+                && !checked.retired()
+                && !is_used(it.seq, checked)
+                && !is_lost_old_payment(it, checked)
+        }));
+        let recorded = file.record_reports(timeline, lost.iter().map(|it| it.seq));
+        let error = recorded.map_or_else(|it| LogbookError::Io(it).into(), |()| Error::Recovered);
+        lost.into_iter().for_each(|payment| _ = payment.done.send(Err(error.clone())));
     }
 
     fn origin(&self, checked: &GetClientResponse) -> Origin {
@@ -229,10 +257,8 @@ impl Book {
     /// A file that is behind sends nothing. Nor is a refused name sent again, since a recovery may have lost
     /// the refusal, and the name would be paid beside its replacement. Its number is then filled, so that it is no gap.
     fn attempt(self: &Arc<Self>, payment: Payment, checked: Option<&GetClientResponse>) {
-        // Since a retirement, nothing shows whether a copy has paid a name that is new to this file.
-        let is_unknown = checked.is_some_and(|it| it.retired())
-            && payment.seq.0 > self.file.lock().names_checked;
-        let checked = checked.filter(|_| !is_unknown);
+        let doubt = checked.and_then(|checked| self.doubt_about(&payment, checked));
+        let checked = checked.filter(|_| doubt.is_none());
         let (book, seq, is_current) = (Arc::clone(self), payment.seq, checked.is_some());
         let filled = checked.filter(|it| self.needs_filler(seq, it)).map(|checked| {
             let id = self.file.lock().payment_id(seq);
@@ -250,18 +276,16 @@ impl Book {
                     checked.timeline(),
                 )
             });
-        let needs_proof = checked.is_some_and(|it| is_lost_old_payment(&payment, it));
         tokio::spawn(async move {
             if let Some(filled) = filled {
                 // The lookup shows what became of the number.
                 _ = filled.await;
             }
             let answer = match sent {
-                None if is_unknown => match book.look_up(&payment, false).await {
-                    Err(Error::Logbook(_)) => Err(LogbookError::UnknownName.into()),
-                    answer => answer,
+                None => match (book.look_up(&payment, is_current).await, doubt) {
+                    (Err(Error::Logbook(_)), Some(doubt)) => Err(doubt.into()),
+                    (answer, _) => answer,
                 },
-                None => book.look_up(&payment, is_current).await,
                 Some((answer, timeline)) => match answer.await {
                     // A new check gives a new timeline, or a later `since`.
                     Err(error @ (Error::Recovered | Error::TooOld))
@@ -273,15 +297,27 @@ impl Book {
                     }
                     // It may be with a copy's payment under that number, and is then no word on this one.
                     Err(Error::Conflict) => book.look_up(&payment, false).await,
-                    Ok(_) if needs_proof => book.look_up(&payment, false).await,
                     answer => answer,
                 },
             };
+            let is_refused = answer.as_ref().is_ok_and(|it| it.outcome != Outcome::Settled);
+            let _appending = if is_refused { Some(book.appending.lock().await) } else { None };
             _ = payment.done.send(answer.and_then(|decision| {
                 book.file.lock().record_refusal(seq, decision).map_err(LogbookError::Io)?;
                 Ok(decision)
             }));
         });
+    }
+
+    /// Why nothing shows whether a copy of the file has paid this name, if that is so.
+    fn doubt_about(&self, payment: &Payment, checked: &GetClientResponse) -> Option<LogbookError> {
+        let file = self.file.lock();
+        if checked.retired() && payment.seq.0 > file.names_checked {
+            return Some(LogbookError::UnknownName);
+        }
+        let is_lost =
+            is_lost_old_payment(payment, checked) && !file.refusals.contains_key(&payment.seq);
+        is_lost.then_some(LogbookError::LostOldName)
     }
 
     /// The operator has no limit on gaps, and its key may be unable to send a transfer.

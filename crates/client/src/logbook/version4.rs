@@ -8,11 +8,10 @@
 //! The conversion adds a line with the numbers that are used by then. Those names go on without ids.
 //! A payment that was still on its way gets another such line once the ledger has recorded it.
 //!
-//! Before it sends, a converted file uses up the next binding's number with a *fence*, which stops any
-//! process of 0.1.0 that has a copy open. The fence has an id, so the checksum shows it for ever.
+//! Releases 0.2.0 and 0.3.0 used up the next binding's number with a *fence*. That has an id, so the checksum shows it.
 
 use kestrel_api::pb::SeqRange;
-use kestrel_types::{Operation, PaymentId, Seq, TimelineId};
+use kestrel_types::{Seq, TimelineId};
 
 use crate::{Client, Error, Freshness, sender::remark};
 
@@ -30,14 +29,6 @@ fn last_binding(range: &SeqRange) -> u64 {
 fn count_bindings(used: &[SeqRange]) -> usize {
     let bindings = used.iter().find(|it| (it.first..=it.last).contains(&(BINDINGS + 1)));
     bindings.map_or(0, |range| (last_binding(range) - BINDINGS) as usize)
-}
-
-pub(super) fn missing_fence(number: u64, used: &[SeqRange]) -> Option<(Seq, Operation)> {
-    let is_fenced = used.iter().any(|it| it.first >= BINDINGS && it.id_sum() != 0);
-    (!is_fenced).then(|| {
-        let id = PaymentId::from_name(&format!("fence of logbook {number}"));
-        (Seq(BINDINGS + count_bindings(used) as u64 + 1), remark(FENCE.into()).with_id(id))
-    })
 }
 
 /// The last line of a group.
