@@ -89,7 +89,7 @@ impl From<Refusal> for Problem {
                 return Self::new(ProblemCode::Suspended, detail);
             }
             Refusal::Unsigned => {
-                let detail = "this key must sign each batch: use a client of release 0.2.0 or later with the \
+                let detail = "this key must sign each batch: use a client with the \
                               key's file, or see docs/signing.md";
                 return Self::new(ProblemCode::Forbidden, detail);
             }
@@ -167,10 +167,13 @@ pub fn turned_away(retry: Retry) -> Problem {
 }
 
 /// The problem of a batch that names another timeline than its gateway's. A gateway that serves is in
-/// the present one, and answers with the code `ended`. Any other may have yet to enter the batch's.
-pub fn in_another_timeline(is_serving: bool, ended: ProblemCode) -> Problem {
+/// the present one. Any other may have yet to enter the batch's.
+pub fn in_another_timeline(is_serving: bool) -> Problem {
     match is_serving {
-        true => Problem::new(ended, "the cluster has been recovered since the request's timeline"),
+        true => Problem::new(
+            ProblemCode::Recovered,
+            "the cluster has been recovered since the request's timeline",
+        ),
         false => retryable(ProblemCode::Stalled, "this replica is not in the request's timeline"),
     }
 }

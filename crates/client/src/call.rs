@@ -38,7 +38,7 @@ pub enum Freshness {
     /// It is final at least this far. See [`Client::token`].
     AtLeast(Height),
     /// It includes the very block that this [checked token](Client::checked_token) names. If the ledger
-    /// lacks that block, the read is [`Error::Forked`].
+    /// lacks that block, the read is [`Error::Forked`]. If the block is past retention, it is [`Error::TooOld`].
     Includes(ReadToken),
 }
 
@@ -112,6 +112,13 @@ impl Client {
             session.confirm(&replaced);
         }
         let response = self.call(message(read.token), &method).await;
+        if let Freshness::Includes(token) = freshness
+            && token.is_checked()
+            && response.is_ok()
+        {
+            // A replica that lacks this header has checked only the height.
+            Box::pin(self.header(Some(token.height()))).await?;
+        }
         let is_void = match (&response, read.token.filter(|_| freshness == Freshness::Session)) {
             (Err(Error::Invalid(_)), Some(_)) => true,
             (Err(Error::Forked(_)), Some(token)) => !session.note_fork(timeline, ReadToken(token)),

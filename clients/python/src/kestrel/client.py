@@ -148,6 +148,7 @@ class Client(Reports):
         """Like `token`, but it also names a block's header.
 
         Save it, and a later read at it shows that the ledger has lost nothing that this client saw.
+        That read raises `TooOld` once the block is past retention.
         """
         return self._continuity.token(self.token)
 
@@ -639,7 +640,12 @@ class Client(Reports):
         if freshness != "session" or not request.HasField("token"):
             if freshness == "session" and checked != height_of(checked):
                 self._present(timeline, checked)
-            return self._read(method, request, reply)
+            response = self._read(method, request, reply)
+            if isinstance(freshness, int) and (height := height_of(freshness)) != freshness:
+                # A replica that lacks this header has checked only the height.
+                header = ledger_pb2.GetHeaderRequest(height=height)
+                self._read("Ledger/GetHeader", header, ledger_pb2.GetHeaderResponse)
+            return response
         request.token = checked
         try:
             return self._read(method, request, reply)

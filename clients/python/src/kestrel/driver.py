@@ -24,8 +24,8 @@ from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import Batch, End, Outbox, Sign
 from .profile import Profile
-from .since import NO_SINCE, Since
 from .route import CONNECTING, HANG_UP_MIN_S, NOT_SERVING, Action, Replica, Route, Stream
+from .since import NO_SINCE, Since
 from .v1.ledger_pb2 import GetHandoversRequest, GetHandoversResponse, SubmitRequest, SubmitResponse
 from .v1.operation_pb2 import Request
 

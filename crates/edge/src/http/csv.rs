@@ -49,6 +49,7 @@ pub(super) async fn statement(
         request.limit = u32::MAX;
     }
     let page = service.get_statement(&key, request.clone()).await?;
+    service.ensure_checkable(input::token(&uri))?;
     let (currency, opening) = (page.currency.clone(), page.opening_balance);
     let csv = StatementCsv::open_at(Vec::new(), currency, opening, page.truncated_before);
     let csv = csv.expect("writing to memory cannot fail");

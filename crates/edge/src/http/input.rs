@@ -6,7 +6,7 @@ use axum::{
     RequestExt,
     body::Body,
     extract::{RawPathParams, Request},
-    http::StatusCode,
+    http::{StatusCode, Uri},
 };
 use http_body_util::BodyExt;
 use kestrel_admission::retryable;
@@ -14,6 +14,7 @@ use kestrel_api::{
     Problem, ProblemCode,
     json::{self, FieldDescriptor, MessageDescriptor},
 };
+use kestrel_types::ReadToken;
 use prost::Name;
 use serde_json::json;
 use tokio::time::timeout;
@@ -110,6 +111,13 @@ impl Parameter {
     pub(super) fn is_required(&self) -> bool {
         self.holder.is_none() && json::is_required(&self.field)
     }
+}
+
+/// The read token in a query, or zero.
+pub(super) fn token(uri: &Uri) -> ReadToken {
+    let mut query = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes());
+    let text = query.find(|(name, _)| name == "token");
+    ReadToken(text.and_then(|(_, text)| text.parse().ok()).unwrap_or(0))
 }
 
 /// The message in a GET's path and query. Of a cursor, a part that is left out is zero.

@@ -153,13 +153,14 @@ impl Endpoint {
         Reply: Future<Output = Result<Out, Problem>> + Send + 'static,
     {
         let handle = async move |State(service): State<Arc<Service>>, request: Request| {
-            let key = bearer(request.headers())?;
+            let (key, token) = (bearer(request.headers())?, input::token(request.uri()));
             let (_quota, input) = if request.method() == Method::POST {
                 (Some(service.reserve_batch(&key).await?), input::body(request).await?)
             } else {
                 (None, input::parameters(request).await?)
             };
             let mut response = reply(&call(service.clone(), key, input).await?);
+            service.ensure_checkable(token)?;
             if let Some(token) = service.newest_token() {
                 response.headers_mut().insert(TOKEN_HEADER, token.0.into());
             }

@@ -21,7 +21,7 @@ impl Service {
             return Ok(own);
         }
         let is_serving = status.is_serving_at(self.gateway.monotonic());
-        Err(in_another_timeline(is_serving, ProblemCode::Recovered))
+        Err(in_another_timeline(is_serving))
     }
 
     /// Fails a call that a recovery has overtaken.
@@ -42,10 +42,27 @@ impl Service {
         status.serving.then(|| if is_behind { ReadToken::of(&status.final_header) } else { newest })
     }
 
+    /// Fails if `token` names a header that is past retention, so that no read can have checked it.
+    pub(crate) fn ensure_checkable(&self, token: ReadToken) -> Result<(), Problem> {
+        let (height, floor) = (token.height(), self.gateway.history().oldest());
+        if !token.is_checked()
+            || height >= floor
+            || self.gateway.replica().tokens().at(height).is_some()
+        {
+            return Ok(());
+        }
+        let detail = format!(
+            "the token names block {height}, and the retained history begins at {floor}, so nothing shows that this \
+             ledger has that block. Read without a token, and compare the answer with your own records"
+        );
+        Err(Problem::new(ProblemCode::TooOld, detail))
+    }
+
     /// Fails if this ledger has another block than `token` names. The history must reach its height.
     ///
     /// If this replica does not hold that header, the token counts as a plain height. Otherwise a client
-    /// that has long been idle could not read a balance.
+    /// that has long been idle could not read a balance. A token that a caller has chosen also needs
+    /// [`Self::ensure_checkable`], which the HTTP port applies. Over gRPC the clients do the same.
     pub(super) async fn check_token(
         &self,
         reader: MemberId,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place, Term};
+use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place};
 
 use super::Gateway;
 use crate::{
