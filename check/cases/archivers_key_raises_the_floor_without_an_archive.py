@@ -11,5 +11,5 @@ from known_kit import IS_CONTROL, Site, verdict
 site = Site(replicas=1).open()
 assert (paid := site.pay(0, 1, 777))["verdict"] == "settled"
 key = site.key(1) if IS_CONTROL else site.keys / "archiver.key"
-code, _ = site.attempt(f"floor raise --to {site.next_height()} --yes --key {key} {PATIENT}")
+code, _ = site.attempt(f"{site.raising_floor(site.next_height())} --key {key} {PATIENT}")
 verdict(code == 0 and f"the floor has risen over block {paid['height']}, and there is no archive")

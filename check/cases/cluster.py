@@ -209,10 +209,13 @@ class Cluster:
             i, "/v1/transfers", {"client": "1", "seq": str(seq), "from": "101", "to": "205", "amount": str(amount)}
         )
 
+    def raising_floor(self, height=None):
+        """The command that gives up every block below this height, or else all but the newest."""
+        height = int(height or json.loads(self.cli("floor", "show", "--json", program=KESTREL)[1])["newest"])
+        return f"floor raise --to {height} --give-up 0-{height - 1}"
+
     def raise_floor(self, height=None):
-        """Has every replica give up the blocks below this height, or else all but the newest."""
-        height = height or json.loads(self.cli("floor", "show", "--json")[1])["newest"]
-        code, said = self.cli("floor", "raise", "--to", height, "--yes")
+        code, said = self.cli(*self.raising_floor(height).split(), program=KESTREL)
         assert code == 0, said
 
     def balance(self, i):

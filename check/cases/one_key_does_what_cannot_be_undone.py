@@ -5,7 +5,6 @@ It confirms a date, retires a member's clients and deletes the history. None of 
 With --control it tries to issue money, which takes an order.
 """
 
-import json
 import sys
 import time
 
@@ -14,11 +13,10 @@ from known_kit import verdict
 
 desk = Desk(replicas=1, signed=True).open()
 desk.run("member suspend 2")
-newest = json.loads(desk.run("floor show --json"))["newest"]
 commands = [
     f"date confirm {time.strftime('%F', time.gmtime())}",
     "member retire-clients 1 --first 1 --last 1000",
-    f"floor raise --yes --to {newest}",
+    desk.raising_floor(),
 ]
 if "--control" in sys.argv:
     commands = ["account issue 101 --amount 5000 --reference in-1"]

@@ -206,8 +206,8 @@ fn reach_down_to_floor(session: &Session<'_>, report: &Report) -> Result<()> {
     }
     scrubber::fetch_again(session, &(floor..=first.previous())).with_context(|| {
         format!(
-            "the archive lacks blocks {floor} to {}. If no replica has them, give them up with \
-             `kestrel floor raise --to {first}`",
+            "the archive lacks blocks {floor} to {0}. If no replica has them, give them up with \
+             `kestrel floor raise --to {first} --give-up {floor}-{0}`",
             first.previous()
         )
     })?;

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::session::{Connection, Session};
 use crate::{
-    backup::holding::require_held,
+    backup::holding::{Blocks, give_up_options, require_held},
     output::{digits, note},
     status::warn_of_bare_ids,
 };
@@ -35,12 +35,12 @@ enum Command {
         #[arg(long, value_name = "HEIGHT")]
         to: Height,
         /// A backup and any increments to it, or else the copies of an archive. They are verified, and must hold
-        /// every block that is to be deleted.
+        /// every block that is to be deleted and is not given up.
         #[arg(long, value_name = "LOCATION", num_args = 1..)]
         kept_in: Vec<PathBuf>,
-        /// Delete the blocks without that proof, and accept that they may be lost for good.
-        #[arg(long, conflicts_with = "kept_in")]
-        yes: bool,
+        /// Delete these blocks without that proof, and accept that they are lost for good. It may be repeated.
+        #[arg(long, value_name = "FIRST-LAST")]
+        give_up: Vec<Blocks>,
     },
 }
 
@@ -57,16 +57,24 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         note(format_args!("{}", warn_of_bare_ids(&named)));
     }
     match args.command {
-        Command::Raise { to, kept_in, yes } if to > floor => {
+        Command::Raise { to, kept_in, give_up } if to > floor.max(Height(1)) => {
             ensure!(to <= newest, "there is no block {to} yet: the newest is {newest}");
-            let last = to.previous();
+            if let Some(Blocks { last, .. }) = give_up.iter().find(|it| it.last >= to) {
+                bail!(
+                    "--give-up names block {last}, but --to {to} deletes only the blocks below it"
+                );
+            }
+            let needed =
+                Blocks { first: floor.max(Height(1)), last: to.previous() }.without(&give_up);
             ensure!(
-                yes || !kept_in.is_empty(),
-                "this would delete the blocks {floor} to {last} from every replica, with their receipts and \
-                 statements. Name a backup or an archive that holds them with --kept-in. Add --yes instead \
-                 only to give them up unchecked"
+                needed.is_empty() || !kept_in.is_empty(),
+                "this would delete the blocks {floor} to {} from every replica, with their receipts and \
+                 statements. Name a backup or an archive that holds them with --kept-in, or add {} to lose \
+                 them for good",
+                to.previous(),
+                give_up_options(&needed)
             );
-            raise(&session, &args.connection, floor, to, kept_in).await?;
+            raise(&session, &args.connection, to, needed, kept_in).await?;
             session.show(
                 &json!({ "floor": digits(to) }),
                 format!("the replicas now retain the blocks from {to} on"),
@@ -89,21 +97,35 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 async fn raise(
     session: &Session,
     connection: &Connection,
-    floor: Height,
     to: Height,
+    needed: Vec<Blocks>,
     kept_in: Vec<PathBuf>,
 ) -> Result<()> {
     let (header, _) = match session.wait("that header", session.client.header(Some(to))).await {
         Err(Error::TooOld) => return Ok(()),
         found => found.with_context(|| format!("cannot read block {to}, which must be kept"))?,
     };
-    if !kept_in.is_empty() {
-        let (keys, heights) =
-            (connection.cluster.load()?.keys(), floor.max(Height(1))..=to.previous());
-        let held = tokio::task::spawn_blocking(move || {
-            require_held(&kept_in, keys, heights, header.parent)
-        });
-        held.await?.context("nothing was deleted")?;
+    if !needed.is_empty() {
+        let keys = connection.cluster.load()?.keys();
+        let held = tokio::task::spawn_blocking(move || require_held(&kept_in, keys, &needed));
+        let held = held.await?.context("nothing was deleted")?;
+        let last = held.height;
+        let hash = if last.next() == to {
+            header.parent
+        } else {
+            let own = session.wait("that header", session.client.header(Some(last))).await;
+            let cannot = || {
+                format!(
+                    "nothing was deleted: the cluster's block {last} cannot be compared with --kept-in"
+                )
+            };
+            own.with_context(cannot)?.0.hash()
+        };
+        ensure!(
+            held.hash() == hash,
+            "nothing was deleted: what --kept-in names has another block {last} than the cluster. It may be from \
+             before a recovery"
+        );
     }
     match session.wait("the answer", session.client.set_floor(to, header.parent)).await? {
         Outcome::Settled | Outcome::Refused(Refusal::FloorNotHigher) => Ok(()),

@@ -132,7 +132,7 @@ async fn the_floor_still_rises_after_the_operator_has_retired_its_old_clients() 
     kestrel(&cluster, "member retire-clients 0 --first 1000 --last 999999999999").await?;
     let early = pay(&cluster, 1..=2).await?[1].height;
     kestrel(&cluster, &once("--to a")).await?;
-    kestrel(&cluster, &format!("floor raise --to {early} --yes")).await?;
+    kestrel(&cluster, &giving_up_below(early)).await?;
     assert_eq!(floor(&cluster).await?, early);
     let late = pay(&cluster, 3..=3).await?[0];
     Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.floor > late.height).await?;
@@ -147,7 +147,7 @@ async fn a_restored_cluster_holds_the_history_that_restore_names_although_the_fl
     kestrel(&old, "backup --out whole").await?;
     kestrel(&old, &once("--to a")).await?;
     let raised = places[49].height;
-    kestrel(&old, &format!("floor raise --to {raised} --yes")).await?;
+    kestrel(&old, &giving_up_below(raised)).await?;
     until_too_old(&old, places[0]).await?;
     kestrel(&old, "backup --after whole --out increment").await?;
     kestrel(&old, &once("--to a")).await?;
@@ -197,5 +197,20 @@ async fn the_floor_is_raised_by_hand_only_over_blocks_that_are_kept_or_given_up(
         kestrel(&cluster, &raise(kept)).await?;
         assert_eq!(floor(&cluster).await?, kept);
     }
+
+    // The command names the blocks that the backup lacks, and takes no range that leaves one of them out.
+    let first =
+        Height(kestrel(&cluster, "audit backup").await?["height"].as_u64().context("no height")?)
+            .next();
+    let raise = |first: Height, last: Height| {
+        format!("floor raise --to {late} --kept-in backup --give-up {first}-{last}")
+    };
+    let (last, lacking) = (late.previous(), |it| format!("add --give-up {it}-{it} to lose"));
+    run(&cluster, &raise(first.next(), last)).await?.assert_says(1, &lacking(first));
+    run(&cluster, &raise(first, last.previous())).await?.assert_says(1, &lacking(last));
+    run(&cluster, &raise(first, late)).await?.assert_says(1, "deletes only the blocks below it");
+    assert_eq!(floor(&cluster).await?, early[2].height);
+    kestrel(&cluster, &raise(first, last)).await?;
+    assert_eq!(floor(&cluster).await?, late);
     Ok(())
 }

@@ -124,6 +124,10 @@ fn once(options: &str) -> String {
     format!("archive --once --deadline-ms 60000 {options}")
 }
 
+fn giving_up_below(height: Height) -> String {
+    format!("floor raise --to {height} --give-up 1-{}", height.previous())
+}
+
 /// Starts a process that ends when it is dropped.
 fn spawn(mut command: Command) -> Result<tokio::process::Child> {
     command.stdout(Stdio::null()).stderr(Stdio::null());

@@ -89,7 +89,7 @@ async fn with_the_only_copies() -> Result<Cluster> {
     }
     let last = pay(&cluster, 4..=30).await?[26];
     kestrel(&cluster, &once("--to a --to b --to c --to d")).await?;
-    kestrel(&cluster, &format!("floor raise --to {} --yes", last.height)).await?;
+    kestrel(&cluster, &giving_up_below(last.height)).await?;
     let operator = cluster.client(MemberId::OPERATOR)?;
     let gone = || async {
         operator.export_history(Height(1), Height(15)).await.ok().filter(Vec::is_empty)
@@ -156,7 +156,7 @@ async fn a_restarted_archiver_goes_on_above_lost_blocks() -> Result<()> {
     kestrel(&cluster, &once("--to a")).await?;
     assert_holds(&cluster, &["a"], 60).await?;
 
-    kestrel(&cluster, &format!("floor raise --to {} --yes", places[56].height)).await?;
+    kestrel(&cluster, &giving_up_below(places[56].height)).await?;
     let operator = cluster.client(MemberId::OPERATOR)?;
     let gone = || async {
         operator.export_history(Height(1), places[0].height).await.ok().filter(Vec::is_empty)

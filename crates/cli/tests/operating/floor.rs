@@ -229,9 +229,11 @@ async fn the_operator_names_a_floor_by_hand_only_with_a_confirmation() -> Result
     pay_a_while(&cluster).await?;
     let floor =
         |words| kestrel_json(&cluster.dir(), &format!("floor {words} --profile cluster.toml"));
-    for (words, error) in
-        [("raise --to 3", "Add --yes"), ("raise --to 999999 --yes", "no block 999999")]
-    {
+    for (words, error) in [
+        ("raise --to 3", "add --give-up 1-2"),
+        ("raise --to 3 --give-up 2-2", "add --give-up 1-1"),
+        ("raise --to 999999 --give-up 1-999998", "no block 999999"),
+    ] {
         assert!(floor(words).unwrap_err().to_string().contains(error));
     }
     let unchecked = Admin::SetFloor { height: Height(3), parent: Digest([7; 32]) };
@@ -240,9 +242,12 @@ async fn the_operator_names_a_floor_by_hand_only_with_a_confirmation() -> Result
         .submit(1, Seq(1), Operation::Admin(unchecked.into()))
         .await;
     assert!(matches!(streamed, Err(Error::Invalid(_))), "{streamed:?}");
-    for (words, expected) in
-        [("show", 1), ("raise --to 3 --yes", 3), ("raise --to 2 --yes", 3), ("show", 3)]
-    {
+    for (words, expected) in [
+        ("show", 1),
+        ("raise --to 3 --give-up 1-2", 3),
+        ("raise --to 2 --give-up 1-1", 3),
+        ("show", 3),
+    ] {
         assert_eq!(floor(words)?["floor"], expected.to_string(), "{words}");
     }
     Ok(())
@@ -269,9 +274,10 @@ async fn blocks_that_every_replica_lacks_are_called_lost_until_the_floor_passes_
     assert!(!said.contains("copying"), "{said}");
     let advice =
         said.split('`').find(|it| it.starts_with("kestrel floor")).expect("it names a way out");
+    kestrel_json(&cluster.dir(), "backup --accept-missing --out BACKUP --profile cluster.toml")?;
     kestrel_json(
         &cluster.dir(),
-        &format!("{} --yes --profile cluster.toml", &advice["kestrel ".len()..]),
+        &format!("{} --profile cluster.toml", &advice["kestrel ".len()..]),
     )?;
     assert_eq!(status_says(&cluster, "is healthy").await, Some(0));
     Ok(())

@@ -153,7 +153,10 @@ impl Site {
         let height = settled.expect("it has settled").decision.place.height;
         kestrel_json(
             &self.cluster.dir(),
-            &format!("floor raise --to {height} --yes --profile cluster.toml"),
+            &format!(
+                "floor raise --to {height} --give-up 1-{} --profile cluster.toml",
+                height.previous()
+            ),
         )
         .map(drop)
     }

@@ -8,8 +8,8 @@ use crate::{
     admin::copies::{Copies, count},
 };
 
-const MAKE_ROOM: &str = "Have `kestrel archive` raise the floor, or enlarge the disk. As a last resort, \
-                         `kestrel floor raise` deletes history that no archive holds.";
+const MAKE_ROOM: &str = "Have `kestrel archive` raise the floor, or enlarge the disk. Without an archive, \
+                         take a backup and run `kestrel floor raise --kept-in`.";
 
 impl Diagnosis {
     pub(super) fn note_history(&mut self, copies: &Copies<'_>) {
@@ -20,10 +20,14 @@ impl Diagnosis {
         let Some(last) = lost.last() else { return };
         let ranges =
             Vec::from_iter(lost.iter().map(|it| format!("{} to {}", it.start(), it.end())));
+        let give_up = String::from_iter(
+            lost.iter().map(|it| format!(" --give-up {}-{}", it.start(), it.end())),
+        );
         self.summary += &format!(" {} blocks of history are lost.", self.lost_blocks);
         self.advice.insert(0, format!("The blocks {} are lost: no replica holds them. Balances are right, but those receipts and \
              statements cannot be read. Put back a disk that held them, or run `kestrel archive fill`. \
-             Failing that, `kestrel floor raise --to {}` gives them up, with all older blocks.", ranges.join(", "), last.end().next()));
+             Failing that, take a backup with --accept-missing, and give them up with \
+             `kestrel floor raise --to {} --kept-in BACKUP{give_up}`. Older blocks are then only in the backup.", ranges.join(", "), last.end().next()));
     }
 
     pub(super) fn note_room(&mut self, cluster: &Cluster<'_>) {
