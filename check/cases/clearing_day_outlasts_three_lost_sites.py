@@ -5,7 +5,6 @@ Files are cut short by kills, and sent again through the new voters. Those must 
 funding from a history that they copied.
 """
 
-import json
 import os
 import re
 import shutil
