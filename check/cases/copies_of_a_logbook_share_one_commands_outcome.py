@@ -1,4 +1,4 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """A standby's logbook passes its check, and its disk is slow to sync the new name. Meanwhile the active copy sends an
 equal command, which suspends a member, and the member is resumed.
 
@@ -7,6 +7,7 @@ lacks". What happens: the standby's suspension passes for a repeat. It is told s
 With --control the active copy acts before the standby's check.
 """
 
+import contextlib
 import os
 import shutil
 
@@ -43,6 +44,9 @@ try:
     print(decision := standby.submit("second-incident", suspend))
 except LogbookError as error:
     print(error)
+    standby.close()
+    with contextlib.suppress(LogbookError), Logbook(clients[1], 7, "standby") as reopened:
+        verdict(f"after a restart, the standby is told {reopened.submit('second-incident', suspend)}")
     verdict()
 assert os.fsync is sync, "the standby synced nothing"
 has_paid = site.pay(0, 2, 777).get("verdict") == "settled"

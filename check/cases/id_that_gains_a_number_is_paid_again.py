@@ -1,5 +1,5 @@
 # Verdict: holds (found)
-# Verdict under rules 9999: fails (found)
+# Verdict under rules 9999: holds (found)
 """One process pays an id. Another sends that id with a number, and is told of the first payment. It repeats that
 very request once the payment is past retention.
 

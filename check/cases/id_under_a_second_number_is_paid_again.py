@@ -1,5 +1,5 @@
 # Verdict: holds (known)
-# Verdict under rules 9999: fails (known)
+# Verdict under rules 9999: holds (known)
 """A payment with an id and a number passes retention. It is sent again with that id, another number and no `since`.
 
 Promised (docs/payment-ids.md): an id is paid at most once, whichever process sends it.
@@ -17,4 +17,8 @@ if not IS_CONTROL:
     site.raise_floor(floor := site.next_height())
     until("the floor", lambda: site.api(0, "/v1/feed?from_earliest=true")["next"]["height"] == floor)
 site.attempt(f"{line} 6 {PATIENT}", 1)
+assert site.ask("transfer --from 102 --to 202 --amount 7", 1)["verdict"] == "settled"
+assert site.ask("offer make --from 102 --to 202 --amount 7 --client 7 --seq 1", 1)["verdict"] == "settled"
+twin = f"transfer --from 102 --to 202 --amount 7 --id {new_id()} --client 8 --seq 1 --since {site.next_height()}"
+assert site.ask(twin, 1)["verdict"] == "settled"
 verdict((paid := site.gained(201)) != 7 and f"one id of 7 paid {paid}")

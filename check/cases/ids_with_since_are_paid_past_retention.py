@@ -33,7 +33,7 @@ def is_counted(replica):
 
 
 assert bank.pay(*old, since=start if IS_CONTROL else None).settled
-site.ask("transfer --from 301 --to 401 --amount 2", 3)  # Its id comes with a number.
+site.ask("transfer --from 301 --to 401 --amount 2", 3)  # The command sends a `since` for the id that it draws.
 until("status to warn", lambda: site.status()["ids_lack_since"] != IS_CONTROL)
 assert not any("members_without_since" in it for it in site.status()["replicas"] if it), "a page with no key names them"
 until("the metric", lambda: any(map(is_counted, range(3))) != IS_CONTROL)

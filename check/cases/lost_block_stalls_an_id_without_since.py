@@ -1,4 +1,4 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """No replica has one retained block. A member sends a new payment id with no number and no `since`.
 
 Promised: only "without a connected majority, or under overload" may transfers stall. What happens: no gateway can rule

@@ -1,4 +1,4 @@
-# Verdict under rules 9999: fails (known)
+# Verdict under rules 9999: holds (known)
 """A restore loses a payment. One process lowers its `since`, as it is told to, and is paid. Once the floor has reached
 the lost height, and the ledger's table has forgotten the id, another process sends the payment with the first `since`.
 

@@ -1,12 +1,14 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """Two disks of three go back to older copies, and the floor of the forked ledger passes a member's checked token.
 
 Promised (docs/timelines.md): a read fails with `forked` if the ledger "has another block at that height".
 What happens: the replica lacks the header, and checks only the height. With --control the floor stays.
 """
 
+import contextlib
 import shutil
 
+from kestrel import Client, Profile, TooOld
 from known_kit import IS_CONTROL, Site, until, verdict
 
 OLD = 0, 1
@@ -42,4 +44,10 @@ assert site.ready(0)
 until("the floor", lambda: IS_CONTROL or site.api(0, f"/v1/header?height={height}").get("code") == "too_old")
 print(answer := site.api(0, f"/v1/accounts/101?token={saved}"))
 assert not IS_CONTROL or answer.get("code") == "forked"
+if not IS_CONTROL:
+    assert answer.get("code", "too_old") == "too_old"
+    with Client(Profile.load(site.dir / "cluster.toml"), site.key(1).read_text(), deadline_s=60) as bank:
+        assert bank.balance(101) and bank.balance(101, bank.checked_token)
+        with contextlib.suppress(TooOld):
+            verdict(f"a client passes the checked token of a lost block: {bank.balance(101, saved)}")
 verdict("account" in answer and "the checked token of a lost block passes")

@@ -1,4 +1,4 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """A payee accepts an offer that has not been made yet, while its line to one gateway is ten seconds slow. The outcome
 is unknown, so the payee repeats the acceptance on the command line.
 
@@ -23,5 +23,7 @@ line.up_s[payee.replica] = 0 if IS_CONTROL else 10
 print(payee.answer_batch([Accept(1, id)]))
 code, _ = site.attempt(f"offer accept {id} --payer 1 {PATIENT}", 2)
 assert payer.offer(id, Transfer(101, 201, 700), 600_000).settled
-time.sleep(15)
+if code == 3:
+    time.sleep(15)
+assert code == 3 or code == 5 and site.ask(f"offer accept {id} --payer 1", 2)["verdict"] == "settled"
 verdict(code == 3 and site.received(201) and "the last word on an acceptance was a refusal, and it has since been paid")

@@ -1,4 +1,4 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """The operator's program reads the log, restarts after a recovery, and reads on from the next height.
 
 Hoped for: `Client.log` raises `Recovered`. What happens: the new client names the present timeline, and the program
@@ -33,6 +33,7 @@ try:
     entries += (operator if IS_CONTROL else connect()).log(end + 1)
 except Recovered as error:
     print(repr(error))
+    assert list((reader := connect()).log(end + 1, timeline=reader.timeline()))
     verdict()
 read, true = sum(getattr(it.recorded.operation, "amount", 0) for it in entries), site.gained(205)
 verdict(read != true and f"the log adds up to {read} with no error, and the account got {true}")

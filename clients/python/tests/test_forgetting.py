@@ -15,6 +15,7 @@ from kestrel import (
     KestrelError,
     Logbook,
     LogbookError,
+    Recovered,
     Retired,
     TooOld,
     Unknown,
@@ -27,6 +28,14 @@ def two_holders(home: Path) -> tuple[Any, Logbook, Logbook]:
     active = Logbook(ledger, 7, home / "active")
     (home / "standby").write_bytes((home / "active").read_bytes())
     return ledger, active, Logbook(ledger, 7, home / "standby")
+
+
+def submit_all(logbook: Logbook, names: list[str]) -> list[Any]:
+    """Submits again whatever is reported as recovered, like a program that replaces nothing."""
+    ends = logbook.submit_many((name, PAY) for name in names)
+    lost = [name for name, end in zip(names, ends, strict=True) if isinstance(end, Recovered)]
+    again = iter(submit_all(logbook, lost) if lost else ())
+    return [next(again) if isinstance(end, Recovered) else end for end in ends]
 
 
 class Story:
@@ -109,7 +118,7 @@ class Story:
         try:
             if path not in self.open:
                 self.open[path] = Logbook(self.ledger, 7, path)
-            ends = self.open[path].submit_many((name, PAY) for name in names)
+            ends = submit_all(self.open[path], names)
         except KestrelError as error:
             ends = [error] * len(names)
         self.busy.remove(path)
@@ -172,6 +181,9 @@ def test_past_retention_a_sole_holder_goes_on_after_each_loss(tmp_path: Path) ->
     ledger: Any = Ledger()
     for n in range(3):
         with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+            if n > 0:
+                with pytest.raises(Recovered):
+                    logbook.submit(f"lost {n - 1}", PAY)
             assert logbook.submit(f"lost {n - 1}", PAY).settled
             ledger.expire()
             logbook.submit(f"lost {n}", PAY)

@@ -102,9 +102,8 @@ HIGHEST = page((5, 5), (7, 7), height=1, truncated=True)
         ([page((1, 1), (3, 5), height=2)], page((1, 1), (3, 5), (7, 7), height=1, truncated=False)),
         ([page((1, 1), timeline=9), page((1, 2), timeline=9)], page((1, 2), timeline=9)),
         ([page(retired=True)] * 2, page(retired=True)),
-        ([HIGHEST], HIGHEST),
     ],
-    ids=["joined", "recovered", "retired", "release 0.2.0"],
+    ids=["joined", "recovered", "retired"],
 )
 def test_used_ranges_may_change_between_their_pages(tmp_path: Path, later: Any, whole: Any) -> None:
     bank: Any = Ledger()

@@ -7,8 +7,8 @@ import pytest
 from blake3 import blake3
 from forgetful import PAY, Entry, Ledger
 
-from kestrel import Conflict, Logbook, LogbookError, Retired, TooOld, Transfer
-from kestrel.logbook_v4 import BINDINGS, MARKS
+from kestrel import Conflict, Logbook, LogbookError, Retired, TooOld, Transfer, payment_id_of
+from kestrel.logbook_v4 import BINDINGS, FENCE, MARKS
 from kestrel.model import wire_request
 
 ID = "5f0c" * 8
@@ -41,7 +41,7 @@ def test_old_names_keep_their_numbers(tmp_path: Path, is_past_retention: bool) -
         assert all(isinstance(it, TooOld) if is_past_retention else it.settled for it in ends[:2])
         assert [
             (it.request.seq, bool(it.request.payment_id)) for it in ledger.log[len(log) - 1 :]
-        ] == [(BINDINGS + 4, True), (3, True), (4, True)]
+        ] == [(3, True), (4, True)]
     # A copy from before the conversion lacks what has been paid since.
     path.write_text(text)
     with pytest.raises(LogbookError, match="old copy"):
@@ -113,23 +113,21 @@ def test_a_lost_old_name_is_not_told_of_the_payment_that_took_its_number(tmp_pat
     (path := tmp_path / "logbook").write_text(text)
     with Logbook(ledger, 7, path) as logbook:
         ledger.recover([])
-        assert logbook.submit("a", PAY).settled
-        ledger.recover([])
+        with pytest.raises(LogbookError, match="never sent again"):
+            logbook.submit("a", PAY)
         with Logbook(ledger, 7, tmp_path / "other") as other:
             other.submit("x", PAY)
         ledger.is_retired = True
-        with pytest.raises(LogbookError, match="old copy"):
+        with pytest.raises(LogbookError, match="may have paid it"):
             logbook.submit("a", PAY)
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/clients/lost-old-name-races-a-copy.md", raises=AssertionError, strict=True
-)
 def test_a_lost_old_name_is_paid_once_while_a_shorter_copy_pays_it_too(tmp_path: Path) -> None:
     def race() -> None:
-        if ledger.sent and ledger.sent[-1][0].seq == 2:
+        """The copy pays just after the other file's check has been read."""
+        if ledger.reads > reads and not paid:
             ledger.meanwhile = lambda: None
-            copy.submit("b", PAY)
+            paid.append(copy.submit("b", PAY))
 
     ledger: Any = Ledger()
     text, ledger.log = old_file("ab")
@@ -138,8 +136,10 @@ def test_a_lost_old_name_is_paid_once_while_a_shorter_copy_pays_it_too(tmp_path:
     with Logbook(ledger, 7, tmp_path / "own") as own:
         ledger.recover(ledger.log[:2])
         with Logbook(ledger, 7, tmp_path / "copy") as copy:
-            ledger.meanwhile = race
-            own.submit_many([("b", PAY)])
+            ledger.meanwhile, reads, paid = race, ledger.reads, list[Any]()
+            [end] = own.submit_many([("b", PAY)])
+    assert isinstance(end, LogbookError) and paid[0].settled
+    assert all(request.payment_id for request, *_ in ledger.sent), "the old name was sent"
     assert sum(it.request.transfer.amount for it in ledger.log) == PAY.amount
 
 
@@ -176,24 +176,14 @@ def test_a_conversion_that_a_recovery_overtakes_is_judged_again(tmp_path: Path) 
     assert path.read_text() == text
 
 
-def test_a_conversion_stops_an_old_process_that_has_a_copy_open(tmp_path: Path) -> None:
-    ledger: Any = Ledger()
-    text, ledger.log = old_file("a")
-    (path := tmp_path / "logbook").write_text(text)
-    with Logbook(ledger, 7, path) as logbook:
-        logbook.submit("x", PAY)
-    *_, binding, _ = old_file("ay")[1]
-    assert isinstance(ledger.execute(binding.request, 0, 0, 0), Conflict)
-
-
 @pytest.mark.parametrize("then", ["nothing", "retention", "retirement"])
-def test_the_fence_shuts_out_no_equal_copy_of_this_release(tmp_path: Path, then: str) -> None:
+def test_the_fence_of_an_earlier_release_shuts_out_no_equal_copy(tmp_path: Path, then: str) -> None:
     ledger: Any = Ledger()
     text, ledger.log = old_file("a")
     (path := tmp_path / "logbook").write_text(text)
-    with Logbook(ledger, 7, path) as logbook:
-        logbook.submit("a", PAY)
-    assert ledger.log[-1].request.seq == BINDINGS + 2
+    fence = wire_request(BINDINGS + 2, FENCE)
+    fence.payment_id = payment_id_of("fence of logbook 7")
+    ledger.log.append(Entry(fence))
     ledger.is_retired = then == "retirement"
     ledger.expired = (then == "retention") * len(ledger.log)
     path.write_text(text)

@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from forgetful import PAY, Entry
-from test_forgetting import Story
+from forgetful import Entry
+from test_forgetting import Story, submit_all
 from test_old_logbooks import old_file
 
 from kestrel import (
@@ -27,7 +27,7 @@ NAME_OF = {payment_id_of(f"logbook 7 {name}"): name for name in NAMES}
 
 
 def name_paid_by(request: Request) -> str | None:
-    """A binding, a fence and a filler pay none. Release 0.1.0 numbered the names in order."""
+    """A binding and a filler pay none. Release 0.1.0 numbered the names in order."""
     if not request.transfer.amount:
         return None
     return NAME_OF[request.payment_id] if request.payment_id else NAMES[request.seq - 1]
@@ -39,10 +39,6 @@ def outcomes(name: str, log: list[Entry]) -> set[tuple[int, str | None]]:
 
 def old_payments(log: list[Entry]) -> set[str]:
     return {name for it in log if not it.request.payment_id and (name := name_paid_by(it.request))}
-
-
-class LostOldNameRacedACopy(Exception):
-    """The open bug of journal/bugs/clients/lost-old-name-races-a-copy.md, which ends a story."""
 
 
 class Holder:
@@ -90,8 +86,6 @@ class StoryWithRefusals(Story):
             return
         names = [name for it in log if (name := name_paid_by(it.request))]
         twice = {name for name in names if names.count(name) > 1}
-        if twice and twice <= old_payments(log) and self.ledger.timeline and len(self.paths) > 1:
-            raise LostOldNameRacedACopy
         assert not twice, "a name is decided twice"
         if old_payments(log) - old_payments(self.logs[-1]):
             self.has_late_payment = True
@@ -109,7 +103,7 @@ class StoryWithRefusals(Story):
         try:
             if path not in self.open:
                 self.open[path] = Logbook(holder, 7, path)
-            ends = self.open[path].submit_many((name, PAY) for name in names)
+            ends = submit_all(self.open[path], names)
         except KestrelError as error:
             ends = [error] * len(names)
         self.busy.remove(path)
@@ -129,6 +123,8 @@ class StoryWithRefusals(Story):
             assert any(all(refusal for _, refusal in it) for it in during), "it has been paid"
         elif isinstance(end, Retired):
             assert set() in during, "that is a licence to pay it again"
+        elif isinstance(end, LogbookError) and "release 0.1.0" in str(end):
+            assert any(name in old_payments(log) for log in self.logs) and self.ledger.timeline
         elif isinstance(end, LogbookError):
             assert "retired" in str(end) or self.may_be_a_copy(), "a sole holder is refused"
         else:
@@ -147,14 +143,10 @@ def test_no_story_sends_a_refused_name_again_or_pays_an_old_one_twice(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, copies: int, is_old: bool
 ) -> None:
     monkeypatch.setattr(os, "fsync", lambda _: None)
-    ends, raced = Counter[str](), []
+    ends = Counter[str]()
     for seed in range(500):
         story = StoryWithRefusals(tmp_path, seed, copies, is_old)
-        try:
-            story.run()
-        except LostOldNameRacedACopy:
-            raced.append(seed)
+        story.run()
         ends += story.ends
-    assert raced == ([47, 348] if is_old and copies == 3 else [])
     assert set(ends) == {"Decision", "refusal", "Retired", "LogbookError", "TooOld", "Unknown"}
     assert min(ends["Decision"], ends["refusal"]) > 500

@@ -145,7 +145,7 @@ impl Client {
         self.token_below_floor(time).await
     }
 
-    /// The height of [`token_before`](Self::token_before).
+    /// The height of [`token_before`](Self::token_before). As a `since`, prefer that, which holds after a recovery too.
     pub async fn height_before(&self, time: Timestamp) -> Result<Height, Error> {
         Ok(self.token_before(time).await?.height())
     }

@@ -170,7 +170,7 @@ impl Gateway {
         let mut check = Box::pin(async move {
             let checked = async {
                 if let Some(since) = unresolved {
-                    submission.since = Some(gateway.height_of(member, since).await?);
+                    submission.since = gateway.height_of(member, since).await?;
                 }
                 if let Some(openings) = openings {
                     openings.ensure_repeats(&gateway).await?;

@@ -50,34 +50,32 @@ impl Gateway {
         Some(token.height()).filter(|height| *height <= self.final_height())
     }
 
-    /// The height that `since` stands for, once the ledger has reached it.
+    /// The height that `since` stands for, once the ledger has reached it. `None` if a recovery leaves it no meaning.
     pub(crate) async fn height_of(
         &self,
         member: MemberId,
         since: NamedSince,
-    ) -> Result<Height, Retry> {
+    ) -> Result<Option<Height>, Retry> {
         let (token, kept) = match since {
-            NamedSince::Time(time) => return self.height_before(member, time).await,
+            NamedSince::Time(time) => return self.height_before(member, time).await.map(Some),
             NamedSince::OwnHeight(height) => (height.into(), None),
             NamedSince::Token(token) => (token, self.kept_height(member).await),
         };
         let height = token.height();
         let Some(kept) = kept.filter(|kept| *kept < height) else {
-            return self
-                .reaches(member, height)
-                .await?
-                .then_some(height)
-                .ok_or(Retry::SinceUnreached);
+            let is_reached = self.reaches(member, height).await?;
+            return if is_reached { Ok(Some(height)) } else { Err(Retry::SinceUnreached) };
         };
+        // Past retention the kept height rules nothing out, but the ledger's table may still show an id to be new.
+        let lowered = Some(kept).filter(|kept| *kept >= self.history().ids_gone_through());
         if !token.is_checked() || !self.reaches(member, height).await? {
-            return Ok(kept);
+            return Ok(lowered);
         }
         match self.token_at(member, height).await {
-            Ok(own) => Ok(if own == token { height } else { kept }),
-            Err(Unavailable::Expired { .. }) => Ok(kept),
-            Err(_) if kept >= self.history().ids_gone_through() => Ok(kept),
-            // The ids would be too old here, but another gateway may have that header.
-            Err(_) => Err(Retry::HistoryMissing),
+            Ok(own) if own == token => Ok(Some(height)),
+            Ok(_) | Err(Unavailable::Expired { .. }) => Ok(lowered),
+            // The ids might be too old here, but another gateway may have that header.
+            Err(_) => lowered.ok_or(Retry::HistoryMissing).map(Some),
         }
     }
 

@@ -166,12 +166,11 @@ async fn commands_make_and_answer_offers_and_move_money_out() {
 /// The payer would take a refusal for "unpaid", and the payee would be told of the wrong offer's end.
 #[tokio::test]
 async fn an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_retained() {
-    let cluster = Cluster::launch(Spec { rules: Some(RulesVersion::V2), ..spec(1) }).await.unwrap();
+    let cluster = crate::payment_ids::launch_forgetful(1).await;
     let [bank, payee] = [BANK, PAYEE].map(|it| cluster.client(it).unwrap());
     let offer = |nth| bank.offer(id(nth), transfer(), LONG_MS);
     try_join_all([0, 1].map(offer)).await.unwrap();
-    // After a minute, new ids push the first two out of the ledger's table.
-    tokio::time::sleep(std::time::Duration::from_secs(62)).await;
+    crate::payment_ids::fill_the_table(&bank).await;
     let later = try_join_all((2..10).map(offer)).await.unwrap();
     cluster.raise_floor(later[0].place.height).await.unwrap();
 

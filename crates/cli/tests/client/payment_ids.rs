@@ -23,10 +23,9 @@ async fn paid(bank: &Client) -> i64 {
     FUNDS - bank.balance(PAYER, Linearizable).await.unwrap().balance.0
 }
 
-/// The table of the trial rules soon forgets, and then only the gateways' searches stop a second payment.
-#[tokio::test]
-async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
-    let cluster = Cluster::launch(spec(3).set("execution.trial_rules=true")).await.unwrap();
+/// A cluster under the trial rules, whose table of ids is full at 1,024 rows.
+pub(crate) async fn launch_forgetful(replicas: usize) -> Cluster {
+    let cluster = Cluster::launch(spec(replicas).set("execution.trial_rules=true")).await.unwrap();
     let operator = cluster.client(MemberId::OPERATOR).unwrap();
     // A replica whose heartbeat is late counts as down, so the operator may have to ask again.
     let activates = || async {
@@ -35,6 +34,40 @@ async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
         (activate.send().await.ok()?.outcome == Outcome::Settled).then_some(())
     };
     eventually(activates).await.unwrap();
+    cluster
+}
+
+/// Has such a cluster's table forget every id so far. The payments are refused, which uses their ids up too.
+pub(crate) async fn fill_the_table(bank: &Client) {
+    let since = bank.checked_token();
+    let refused =
+        |_| bank.pay_in(bank.timeline(), since, PaymentId::from_random(rand::random()), pay(1));
+    try_join_all((0..1024).map(refused)).await.unwrap();
+}
+
+/// Nobody else has its random id, so it needs no `since` from its caller, however long it has been idle.
+#[tokio::test]
+async fn a_sender_pays_past_retention_but_a_number_does_not_vouch_for_a_callers_id() {
+    let cluster = launch_forgetful(1).await;
+    let [idle, busy] = [(); 2].map(|()| cluster.client(BANK).unwrap());
+    let mut sender = idle.sender().await.unwrap();
+    let first = sender.number(pay(2));
+    assert_eq!(first.send().await.unwrap().outcome, Outcome::Settled);
+    assert_eq!(busy.pay(id(0), pay(2)).await.unwrap().outcome, Outcome::Settled);
+    fill_the_table(&busy).await;
+    let floor = busy.submit(1, Seq(1), pay(2)).await.unwrap().place.height;
+    cluster.raise_floor(floor).await.unwrap();
+
+    assert_eq!(sender.number(pay(2)).send().await.unwrap().outcome, Outcome::Settled);
+    assert_eq!(first.send().await, Err(Error::TooOld));
+    assert_eq!(sender.number(pay(2).with_id(id(0))).send().await, Err(Error::TooOld));
+    assert_eq!(paid(&busy).await, 8);
+}
+
+/// The table of the trial rules soon forgets, and then only the gateways' searches stop a second payment.
+#[tokio::test]
+async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
+    let cluster = launch_forgetful(3).await;
     let clients = [(); 3].map(|()| cluster.client(BANK).unwrap());
     let payroll = |bank: &Client, first| {
         try_join_all((first..first + 300).map(|nth| bank.pay(id(nth), pay(2))))

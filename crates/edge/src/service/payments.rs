@@ -40,8 +40,9 @@ impl Service {
             Some(since) => {
                 self.gateway.height_of(key.identity.member, since).await.map_err(turned_away)?
             }
-            None => Height(0),
+            None => None,
         };
+        let since = since.unwrap_or(Height(0));
         let (height, wanted) = (height.max(since), start_of(since.next()));
         // Only a first page may pass over what is past retention, since only it says so.
         let first_retained = || wanted.max(start_of(self.gateway.history().oldest()));
