@@ -40,7 +40,7 @@ type member struct {
 	replicas []pb.LedgerClient
 	gateway  int
 	timeline uint64
-	// A height from before any of the payments was first sent.
+	// A checked token from before any of the payments was first sent.
 	since *uint64
 }
 

@@ -20,7 +20,7 @@ const PAUSE_MS_MAX = 2_000;
 /** The ledger records a payment only within 45 s of its `created_s`. */
 const CALL_TIMEOUT_MS = 40_000;
 
-// `since` is a height from before any of the payments was first sent.
+// `since` is a checked token from before any of the payments was first sent.
 const [profilePath, keyPath, command, since] = process.argv.slice(2);
 if (command !== "pay" && command !== "accept") throw new Error("usage: member PROFILE KEY_FILE accept | pay [SINCE]");
 const profile = parse(readFileSync(profilePath, "utf8"), { integersAsBigInt: true }) as Profile;

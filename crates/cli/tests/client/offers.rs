@@ -8,7 +8,7 @@ use kestrel_types::{
     *,
 };
 
-use crate::{BANK, FUNDS, PAYER, commands::kestrel, events::events, launch, spec};
+use crate::{BANK, FUNDS, PAYER, commands::kestrel, events::events, launch};
 
 const PAYEE: MemberId = MemberId(2);
 const LONG_MS: u32 = 600_000;

@@ -100,7 +100,7 @@ public final class Member {
         });
     }
 
-    /** {@code since} is a height from before any of the payments was first sent, or null. */
+    /** {@code since} is a checked token from before any of the payments was first sent, or null. */
     private void pay(String since) throws Exception {
         var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         for (String line = lines.readLine(); line != null; line = lines.readLine()) {
