@@ -38,6 +38,7 @@ site.stop(2)
 assert pay("At first", invoices) == len(paid)
 recover_from_the_last_of_three(site)
 
+assert pay("The report of the loss", paid) == 0
 pay("Most of the lost payments", paid[:-50])
 pay("The refused names", refused)
 pay("The other lost payments", paid[-50:])

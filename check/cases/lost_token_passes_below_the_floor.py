@@ -8,7 +8,7 @@ What happens: the replica lacks the header, and checks only the height. With --c
 import contextlib
 import shutil
 
-from kestrel import Client, Profile, TooOld
+from kestrel import Client, Forked, Profile, TooOld
 from known_kit import IS_CONTROL, Site, until, verdict
 
 OLD = 0, 1
@@ -38,9 +38,10 @@ if not IS_CONTROL:
         ),
     )
 # A replica remembers recent tokens until it restarts, or has seen many more.
-site.stop(0)
-site.start(0)
-assert site.ready(0)
+for i in 1, 2, 0:
+    site.stop(i)
+    site.start(i)
+    assert site.ready(0, 1, 2)
 until("the floor", lambda: IS_CONTROL or site.api(0, f"/v1/header?height={height}").get("code") == "too_old")
 print(answer := site.api(0, f"/v1/accounts/101?token={saved}"))
 assert not IS_CONTROL or answer.get("code") == "forked"
@@ -48,6 +49,6 @@ if not IS_CONTROL:
     assert answer.get("code", "too_old") == "too_old"
     with Client(Profile.load(site.dir / "cluster.toml"), site.key(1).read_text(), deadline_s=60) as bank:
         assert bank.balance(101) and bank.balance(101, bank.checked_token)
-        with contextlib.suppress(TooOld):
+        with contextlib.suppress(TooOld, Forked):
             verdict(f"a client passes the checked token of a lost block: {bank.balance(101, saved)}")
 verdict("account" in answer and "the checked token of a lost block passes")

@@ -26,7 +26,7 @@ def recover() -> None:
 
 def fails(height: int) -> bool:
     try:
-        print(f"from {height}: {len(list(operator.log(height)))} entries")
+        print(f"from {height}: {len(list(operator.log(height, timeline=timeline)))} entries")
     except KestrelError as error:
         print(f"from {height}: {error!r}")
         return True
@@ -39,9 +39,11 @@ if not IS_CONTROL:
 pass_retention(site, str(floor := pay(10)))
 kept = pay(20)
 with Client(Profile.load(site.dir / "cluster.toml"), site.key(0).read_text(), deadline_s=60) as operator:
+    timeline = operator.timeline()
     assert not fails(floor)
     recover()
     pay(30)
-    print("timeline", operator.timeline())
+    assert fails(kept)
+    timeline = operator.timeline()
     failures = [fails(it) for it in (kept, kept, floor + 1, floor, 1)]
 verdict(all(failures) and "the client can never read the log again, from any height")

@@ -5,11 +5,12 @@ Promised (docs/integrating.md): submitting a name again is safe.
 What happens: a logbook keeps no answers, so it sends the refused name in the new timeline. Both names settle.
 """
 
+import contextlib
 import shutil
 import sys
 
 from cluster import Cluster
-from kestrel import Client, Logbook, Profile, Transfer
+from kestrel import Client, Logbook, Profile, Recovered, Transfer
 
 LOST, AMOUNT = (0, 1), 150_000_000
 cluster = Cluster(replicas=3).found()
@@ -32,6 +33,8 @@ for i in LOST:
 cluster.start(0, 1, 2)
 cluster.recover()
 assert cluster.api(0, "/v1/transfers", funds | {"seq": "2", "from": "102", "to": "101"})["verdict"] == "settled"
+with contextlib.suppress(Recovered):
+    replay()
 is_paid_twice = all(replay())
 print("BUG: a refused name and its replacement have both settled" if is_paid_twice else "holds")
 sys.exit(is_paid_twice)

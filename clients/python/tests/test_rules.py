@@ -258,9 +258,9 @@ def end_of(outbox: Outbox, request: Request, fails_over: bool, **reply: Any) -> 
 def test_an_answer_is_never_refused_for_want_of_an_offer() -> None:
     accept = Request(accept={"payer": 1, "payment_id": "a"})
     # The second is how a gateway of release 0.3.0 says it.
-    for verdict, more in ("VERDICT_HISTORY_MISSING", {"retry": {}}), ("VERDICT_REFUSED", {}):
+    for verdict, retry in ("VERDICT_HISTORY_MISSING", {"after_ms": 1}), ("VERDICT_REFUSED", None):
         no_offer = Answer(verdict=verdict, refusal="REFUSAL_UNKNOWN_OFFER")
-        assert isinstance(end_of(Outbox(), accept, False, answers=[no_offer], **more), Unknown)
+        assert isinstance(end_of(Outbox(), accept, False, answers=[no_offer], retry=retry), Unknown)
     assert end_of(Outbox(), accept, True, answers=[Answer(height=6)]) == Answer(height=6)
 
 

@@ -1,6 +1,6 @@
 # A logbook dropped a damaged refusal, and paid the name
 
-**Status:** fixed, unless the damage looks exactly like a torn write.
+**Status:** fixed. If the damage looks exactly like a torn write, the name is reported as recovered before it is sent again.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ That has no fix. The file is then the very one that a crash leaves just before t
 ## Test
 
 [`logbook_with_a_damaged_refusal_pays_the_name.py`](../../../check/cases/logbook_with_a_damaged_refusal_pays_the_name.py), also with `--last-line`, and `a_refusal_is_dropped_only_if_a_crash_has_torn_it` in both clients.
-[`logbook_that_is_cut_short_pays_a_refused_name.py`](../../../check/cases/logbook_that_is_cut_short_pays_a_refused_name.py) shows what is left, and is expected to fail.
+[`logbook_that_is_cut_short_pays_a_refused_name.py`](../../../check/cases/logbook_that_is_cut_short_pays_a_refused_name.py) cuts the last line off.
 
 ## Cost
 

@@ -25,7 +25,7 @@ An id for every command needs new rules, and would not help under rules 2. Check
 ## Test
 
 [`standby_logbook_is_told_settled_for_a_command_never_made.py`](../../../check/cases/standby_logbook_is_told_settled_for_a_command_never_made.py) and [`reopened_logbook_calls_a_new_name_retired.py`](../../../check/cases/reopened_logbook_calls_a_new_name_retired.py). For Rust, `a_standby_is_never_told_the_outcome_of_its_copys_command` and `a_logbook_that_is_retired_while_open_calls_a_new_name_unknown`.
-[`copies_of_a_logbook_share_one_commands_outcome.py`](../../../check/cases/copies_of_a_logbook_share_one_commands_outcome.py) shows what is left, and is expected to fail.
+[`copies_of_a_logbook_share_one_commands_outcome.py`](../../../check/cases/copies_of_a_logbook_share_one_commands_outcome.py) showed a copy's command during the sync. The logbook now checks again after it.
 
 ## Cost
 

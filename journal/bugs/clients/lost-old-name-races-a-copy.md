@@ -1,6 +1,6 @@
 # An old name that a recovery lost is paid twice if a shorter copy pays it at the same time
 
-**Status:** open.
+**Status:** fixed. Such a name is never sent again, and its outcome is reported as unknown.
 
 ## How it showed
 
@@ -17,4 +17,4 @@ None. Sending the id would join them. But the file must then record that, or its
 
 ## Test
 
-`test_a_lost_old_name_is_paid_once_while_a_shorter_copy_pays_it_too` is expected to fail. A random story that meets this bug ends there.
+`test_a_lost_old_name_is_paid_once_while_a_shorter_copy_pays_it_too` holds, and so do the two random stories that met this bug.

@@ -1,6 +1,6 @@
 # A logbook with over 1,024 gaps is too old at a replica of 0.2.0
 
-**Status:** open, and rarer.
+**Status:** fixed. No replica of 0.2.0 can serve beside this release, so the fallback is gone.
 
 ## How it showed
 
@@ -18,4 +18,4 @@ A higher `since` is not sound. Take two ledgers that differ only in whether a co
 
 ## Test
 
-[`logbook_with_many_gaps_is_too_old_at_the_previous_release.py`](../../../check/cases/logbook_with_many_gaps_is_too_old_at_the_previous_release.py), which is expected to fail.
+Its case went with the fallback.

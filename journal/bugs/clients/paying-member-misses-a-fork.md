@@ -1,6 +1,6 @@
 # K33: A member that went on paying was never told of a fork
 
-**Status:** fixed in the clients. A token below the floor is still not checked.
+**Status:** fixed. A token below the floor that a caller gives is too old. A client's own session token is checked there only by its height.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Checking at every replacement would add a read to every answer.
 ## Test
 
 [`paying_member_is_never_told_of_a_fork.py`](../../../check/cases/paying_member_is_never_told_of_a_fork.py) and, for Rust, `a_token_that_is_replaced_across_streams_is_presented_until_it_is_accepted`.
-[`lost_token_passes_below_the_floor.py`](../../../check/cases/lost_token_passes_below_the_floor.py) shows what is left, and is expected to fail.
+[`lost_token_passes_below_the_floor.py`](../../../check/cases/lost_token_passes_below_the_floor.py) gives a token below the floor.
 
 ## Cost
 

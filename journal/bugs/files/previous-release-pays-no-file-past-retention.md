@@ -1,6 +1,6 @@
 # The `file send` of 0.2.0 pays no file once the floor has risen
 
-**Status:** open.
+**Status:** stated limit. Programs of 0.2.0 are no longer served.
 
 ## How it showed
 
@@ -16,4 +16,4 @@ Under rules 3 the ledger's table shows that the ids are new, until it has forgot
 
 ## Test
 
-`check/cases/previous_release_pays_no_file_once_the_floor_rises.py` is expected to fail.
+Its case went with the support for that release.

@@ -19,7 +19,7 @@ An independent test found two faults in a first fix. An empty page above the new
 ## Test
 
 `check/cases/log_without_a_timeline_joins_two_ledgers.py` and, for Rust, `a_reader_of_the_log_is_told_once_that_its_blocks_were_given_up`.
-[`restarted_reader_of_the_log_joins_two_ledgers.py`](../../../check/cases/restarted_reader_of_the_log_joins_two_ledgers.py) shows that a reader that restarts still joins two ledgers, and is expected to fail.
+[`restarted_reader_of_the_log_joins_two_ledgers.py`](../../../check/cases/restarted_reader_of_the_log_joins_two_ledgers.py) showed that a reader that restarted still joined two ledgers. The clients now fill in no timeline.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # K48: One lost block stopped every plain transfer
 
-**Status:** fixed until the ledger's table has forgotten an id.
+**Status:** fixed. An id without `since` still stalls once the ledger's table has forgotten an id.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ While the ledger's table has forgotten no id, it stands in for a missing block i
 ## Test
 
 `check/cases/one_lost_block_stops_every_plain_transfer.py`.
-[`lost_block_stalls_an_id_without_since.py`](../../../check/cases/lost_block_stalls_an_id_without_since.py) shows that an id without a number still stalls, and is expected to fail.
+[`lost_block_stalls_an_id_without_since.py`](../../../check/cases/lost_block_stalls_an_id_without_since.py) shows that, and is expected to fail under the trial rules.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # An id with an unused number is paid again past retention
 
-**Status:** partly fixed. It is fixed under rules 3 for the newest 16 to 33 million ids. It is open for an id that the ledger's table has forgotten, so its cases are expected to fail under rules 2.
+**Status:** fixed. A number no longer exempts an id from naming `since`: see [the decision](../../decisions/ids-new-only-if-shown.md).
 
 ## How it showed
 

@@ -20,4 +20,4 @@ Entering the id only if the table lacks it would leave a gap, since a full table
 
 ## Test
 
-`the_id_of_an_offer_past_retention_is_remembered_from_its_end`, [`offer_is_made_again_as_it_ends`](../../../check/cases/offer_is_made_again_as_it_ends.py). That script repeats a bare id, and so never reaches this fix. The control of `numbered_offer_is_made_again_as_it_ends.py` does, and that case shows that the bug remains under rules 2.
+`the_id_of_an_offer_past_retention_is_remembered_from_its_end`, [`offer_is_made_again_as_it_ends`](../../../check/cases/offer_is_made_again_as_it_ends.py). That script repeats a bare id, and so never reaches this fix. The control of `numbered_offer_is_made_again_as_it_ends.py` does.

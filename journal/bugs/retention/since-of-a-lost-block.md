@@ -1,6 +1,6 @@
 # A payment that a restore lost could not be sent again with its `since`
 
-**Status:** fixed. The sender must lower its `since`.
+**Status:** fixed. The gateway now lowers such a `since` itself: see [the decision](../../decisions/ids-new-only-if-shown.md).
 
 ## How it showed
 
@@ -21,4 +21,4 @@ It costs a step after a restore or a recovery. If one process lowers its `since`
 ## Test
 
 [`lost_payment_with_its_since_cannot_be_sent_again`](../../../check/cases/lost_payment_with_its_since_cannot_be_sent_again.py) follows the advice after a restore, and sees one payment. A recovery was not run.
-[`lost_since_of_another_process_pays_an_id_twice.py`](../../../check/cases/lost_since_of_another_process_pays_an_id_twice.py) shows the second payment once the floor has passed the first, and is expected to fail.
+[`lost_since_of_another_process_pays_an_id_twice.py`](../../../check/cases/lost_since_of_another_process_pays_an_id_twice.py) showed a second payment once the floor had passed the first, and now holds.

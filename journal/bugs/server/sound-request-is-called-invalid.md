@@ -1,6 +1,6 @@
 # Requests that could settle, or had, were called invalid
 
-**Status:** partly fixed. It remains on the stream after a recovery.
+**Status:** fixed. The stream says `recovered` too.
 
 ## How it showed
 

@@ -69,10 +69,6 @@ FILLER = model.Transfer(0, 0, 0, "logbook: refused before a recovery")
 End = Decision | KestrelError
 
 
-class _Reported(Recovered):
-    """The end of a name that was not sent. Unlike a gateway's `Recovered`, it is not retried."""
-
-
 class Logbook:
     """Maps the application's names for its payments to the sequence numbers of one client number.
 
@@ -124,6 +120,7 @@ class Logbook:
 
         If an earlier run had this name, and a recovery has left no outcome of it, the first call
         raises `Recovered` and sends nothing. Call it again unless you have replaced the payment.
+        In `submit_many`, the lost refusals beside such a name wait for that next call too.
         """
         [end] = self.submit_many([(name, operation)])
         if isinstance(end, KestrelError):
@@ -308,7 +305,11 @@ class Logbook:
         """Sends them until each has an end that a recovery or a stale `since` does not explain."""
         ends = self._attempt(requests, checked)
         retried = (Recovered,) if is_retry else (Recovered, TooOld)
-        doubtful = [nth for nth, end in enumerate(ends) if type(end) in retried]
+        doubtful = [
+            nth
+            for nth, end in enumerate(ends)
+            if isinstance(end, retried) and end.args != (LOST_NAME,)
+        ]
         if checked and doubtful:
             # A name may come twice, and one batch may have had it refused before a recovery.
             self._record_refusals(requests, ends)
@@ -345,9 +346,12 @@ class Logbook:
                 end = self._look_up(request, is_current=False)
                 ends[nth] = LogbookError(doubt) if isinstance(end, LogbookError) else end
             elif seq in reported:
-                ends[nth] = _Reported(LOST_NAME)
+                ends[nth] = Recovered(LOST_NAME)
             elif seq not in self._file.refusals:
                 sent[nth] = request
+            elif reported and self._needs_filler(seq, checked):
+                # Fillers between unsent numbers could use up the member's ranges.
+                ends[nth] = Recovered(LOST_NAME)
             elif self._needs_filler(seq, checked):
                 sent[nth] = model.wire_request(seq, FILLER)
                 if id := self._file.ids[seq]:

@@ -311,12 +311,13 @@ impl Submitted {
         if let Some(id) = key.id {
             json["payment_id"] = json!(id.to_string());
         }
-        if let Some(since) = key.since {
+        // Only a request that may yet be new needs its `since` to be repeated.
+        let shown = Key { since: key.since.filter(|_| !is_decided), ..key };
+        if let Some(since) = shown.since {
             json["since"] = digits(since.0);
         }
         json["timeline"] = digits(self.timeline);
-        // Only a request that may be new needs its `since` to be repeated.
-        text += &format!("\n  {}", Key { since: key.since.filter(|_| !is_decided), ..key });
+        text += &format!("\n  {shown}");
         for (name, value) in more {
             json[name] = json!(value);
             text += &format!("\n  {}: {value}", name.replace('_', " "));

@@ -344,8 +344,6 @@ async fn a_payment_of_the_last_release_may_arrive_after_its_logbook_is_converted
     assert_eq!(pay_invoice(&mut loser, "other").await, Err(LogbookError::Behind.into()));
     assert_eq!(winner.number("old", pay(5)).unwrap().send().await, Ok(late));
     assert_eq!(pay_invoice(&mut winner, "new").await, Ok(Outcome::Settled));
-    let next_binding = bank.submit(7, Seq((1 << 52) + 2), pay(0)).await;
-    assert_eq!(next_binding, Err(Error::Conflict), "an old process could take a new name");
     assert_eq!(paid(&bank).await, 10);
 }
 

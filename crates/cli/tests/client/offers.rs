@@ -100,11 +100,7 @@ async fn both_parties_and_nobody_else_learn_each_end() {
 
     let floor = bank.offer(id(3), transfer(), LONG_MS).await.unwrap().place.height;
     cluster.raise_floor(floor).await.unwrap();
-    assert_eq!(
-        payee.accept(BANK, id(0)).await,
-        Err(Error::TooOld),
-        "it was paid, so it is never unknown"
-    );
+    assert!(finds_no_offer(payee.accept(BANK, id(0)).await), "it was paid, so it is never refused");
 }
 
 #[tokio::test]

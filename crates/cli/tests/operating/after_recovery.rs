@@ -224,6 +224,28 @@ async fn a_logbook_that_stays_open_through_a_recovery_shares_no_number() -> Resu
     Ok(())
 }
 
+/// The file may have lost a refusal, so only the program can say that the payment is still wanted.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_name_of_an_earlier_run_is_reported_once_and_then_paid() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let bank = client(&cluster)?;
+    let run = async |names: [&str; 2]| {
+        let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await?;
+        anyhow::Ok([
+            pay_invoice(&mut logbook, names[0]).await,
+            pay_invoice(&mut logbook, names[1]).await,
+        ])
+    };
+    let (paid, reported) = (|| Ok(Outcome::Settled), || Err(Error::Recovered));
+    assert_eq!(run(["a", "b"]).await?, [paid(), paid()]);
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+    assert_eq!(run(["a", "new"]).await?, [reported(), paid()]);
+    assert_eq!(run(["a", "new"]).await?, [paid(), paid()]);
+    assert_eq!(run(["b", "b"]).await?, [reported(), paid()]);
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 3);
+    Ok(())
+}
+
 /// From any other call, `Conflict` says that the payment was not made under that number.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept() {

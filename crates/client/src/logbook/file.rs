@@ -461,6 +461,33 @@ mod tests {
     }
 
     #[test]
+    fn a_name_is_of_the_timeline_in_which_it_was_written_or_reported() {
+        let (_directory, path, _) = written(&["a", "b"]);
+        let (mut file, present) = (open(&path).unwrap(), TimelineId(5));
+        file.add_name("c", true).unwrap();
+        file.write_names_in(present, 3).unwrap();
+        file.record_reports(present, [Seq(2)].into_iter()).unwrap();
+        drop(file);
+        let file = open(&path).unwrap();
+        assert_eq!([1, 2, 3].map(|it| file.is_from_before(present, Seq(it))), [true, false, false]);
+        assert!([1, 2, 3].iter().all(|it| file.is_from_before(TimelineId(9), Seq(*it))));
+    }
+
+    #[test]
+    fn a_command_that_is_taken_back_leaves_the_file_as_it_was() {
+        let (_directory, path, before) = written(&["a"]);
+        let mut file = open(&path).unwrap();
+        file.add_name("freeze", false).unwrap();
+        let lines = file.write_names(2).unwrap();
+        assert_eq!(file.unsent_commands(2), []);
+        file.take_back(lines).unwrap();
+        assert_eq!(
+            (file.unsent_commands(2), fs::read_to_string(&path).unwrap()),
+            (vec![Seq(2)], before)
+        );
+    }
+
+    #[test]
     fn a_name_keeps_its_number_through_a_crash_at_any_byte() {
         let (_directory, path, whole) = written(&["a", "bb", "a"]);
         for length in 0..=whole.len() {

@@ -154,13 +154,18 @@ impl Book {
     /// Ends the payments that a recovery may have lost since an earlier run. Each is sent only at its next call.
     fn report_recovered(&self, waiting: &mut Vec<Payment>, checked: &GetClientResponse) {
         let (mut file, timeline) = (self.file.lock(), TimelineId(checked.timeline()));
-        let lost = Vec::from_iter(waiting.extract_if(.., |it| {
+        let mut lost = Vec::from_iter(waiting.extract_if(.., |it| {
             file.is_from_before(timeline, it.seq)
                 && !checked.retired()
                 && !is_used(it.seq, checked)
                 && !is_lost_old_payment(it, checked)
         }));
         let recorded = file.record_reports(timeline, lost.iter().map(|it| it.seq));
+        drop(file);
+        if !lost.is_empty() {
+            // Fillers between unsent numbers could use up the member's ranges.
+            lost.extend(waiting.extract_if(.., |it| self.needs_filler(it.seq, checked)));
+        }
         let error = recorded.map_or_else(|it| LogbookError::Io(it).into(), |()| Error::Recovered);
         lost.into_iter().for_each(|payment| _ = payment.done.send(Err(error.clone())));
     }

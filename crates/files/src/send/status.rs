@@ -1,6 +1,6 @@
 //! How a transaction stands.
 
-use kestrel_client::{Decision, Error};
+use kestrel_client::{Decision, Error, Obstacle};
 use kestrel_types::{Outcome, Place, Reason, Refusal};
 
 use crate::Action;
@@ -163,8 +163,10 @@ impl Status {
     pub fn reason(&self) -> Option<(String, String)> {
         Some(match self {
             Self::Settled(_) | Self::Offered(_) => return None,
-            Self::Refused(_, why @ Refusal::UnknownOffer) => {
-                ("NARR".into(), format!("{} {UETR_ADVICE}.", why.explanation()))
+            Self::Unknown(error @ Error::Unknown(delay))
+                if delay.obstacle == Obstacle::StrayAnswer =>
+            {
+                ("NARR".into(), format!("{error}. {UETR_ADVICE}."))
             }
             Self::Refused(_, why) => {
                 (why.iso20022().unwrap_or("NARR").into(), why.explanation().into())
