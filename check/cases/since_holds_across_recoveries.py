@@ -15,9 +15,6 @@ from known_kit import new_id, transfer, verdict
 from operator_kit import Operator
 from rust_kit import pass_retention, recover_from_the_last_of_three
 
-desk = Operator(replicas=3)
-shutil.copytree(desk.dir, desk.home / "blank")
-desk.open()
 seqs, faults = iter(range(1, 10_000)), []
 
 
@@ -67,11 +64,23 @@ def check(what, lose, account):
         assert bank.pay(new_id(), Transfer(102, 205, 2), since=datetime.now(UTC)).settled
         with Logbook(bank, account, f"logbook-{account}") as logbook:
             assert logbook.submit("invoice", Transfer(102, 205, 2)).settled
+    return lost
 
 
+desk = Operator(replicas=3)
+shutil.copytree(desk.dir, desk.home / "blank")
+desk.open()
 assert desk.api(2, f"/v1/accounts/101?token={desk.next_height()}")["account"]
 desk.stop(2)
-check("a recovery", lambda: recover_from_the_last_of_three(desk), 201)
+lost = check("a recovery", lambda: recover_from_the_last_of_three(desk), 201)
+desk.run("backup --out backup")
+desk.restore("backup")
+if (ends := [send(it) for it in lost]) != ["too_old"] * 3:
+    faults.append(f"after a restore of the recovered ledger, the repeats are {ends}")
+desk.stop(*desk.running)
+
+desk = Operator(replicas=1, port=desk.port + 10).open()
+desk.next_height()
 desk.run("backup --out backup")
 check("a restore", lambda: desk.restore("backup"), 202)
 verdict(*faults)
