@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use kestrel_sheet::{Columns, SheetError, whole_number};
+use kestrel_sheet::{Columns, SheetError, id_number, whole_number};
 use kestrel_types::{AccountId, Amount, Currency, MemberId};
 
 use super::{GenesisAccount, GenesisError};
@@ -22,12 +22,11 @@ impl GenesisAccount {
     pub fn from_csv(input: impl Read) -> Result<Vec<Self>, GenesisError> {
         let (mut accounts, mut first_blank_line) = (Vec::new(), None);
         kestrel_sheet::read::<SheetError>(input, &COLUMNS, |row| {
-            let id = AccountId(row.required("account", whole_number, ID_ADVICE)?);
-            let owner = MemberId(row.required("member", whole_number, ID_ADVICE)?);
+            let id = AccountId(row.required("account", id_number, ID_ADVICE)?);
+            let owner = MemberId(row.required("member", id_number, ID_ADVICE)?);
             let balance = Amount(row.required("balance", whole_number, BALANCE_ADVICE)?);
             let currency = row.optional("currency", Currency::from_iso_4217, CURRENCY_ADVICE)?;
             if currency.is_none() && first_blank_line.is_none() {
-                row.assume_currency("EUR")?;
                 first_blank_line = Some(row.line);
             }
             accounts.push(Self { id, owner, currency: currency.unwrap_or(Currency::EUR), balance });

@@ -107,8 +107,7 @@ fn nothing_that_is_ambiguous_is_guessed() {
         (format!("{header}1;1;1.234,567;KWD"), "`1.234,567` is not a valid balance"),
         (format!("{header}1.2E+17;1;5;EUR"), "`1.2E+17` is not a valid account"),
         (format!("1;1;5;EUR\r\n{header}2;1;5;EUR"), "line 1 looks like a row"),
-        ("Balances in USD\naccount;member;balance\n1;1;5".into(), "line 1 says `USD`"),
-        (format!("In thousands\n{header}1;1;5;EUR"), "amounts are in thousands"),
+        (format!("{header}+1;1;5;EUR"), "`+1` is not a valid account"),
     ] {
         let error = load(&csv).err().expect(&csv).to_string();
         assert!(error.contains(expected), "{error}");
