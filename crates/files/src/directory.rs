@@ -1,15 +1,15 @@
 //! Which member has a BIC, and which account an IBAN.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    hash::Hash,
-};
+use std::{collections::HashMap, hash::Hash};
 
 use iban::{BaseIban, ParseBaseIbanError};
-use kestrel_sheet::{Columns, whole_number};
+use kestrel_sheet::{Columns, id_number, whole_number};
 use kestrel_types::{AccountId, MemberId};
 
-use crate::{FileError, text::decode};
+use crate::{
+    FileError,
+    text::{cut_short, decode, ends_within_a_row},
+};
 
 const COLUMNS: Columns =
     Columns { required: &["member", "account"], optional: &["iban", "bic", "name"] };
@@ -24,8 +24,6 @@ pub struct Directory {
     members: HashMap<String, MemberId>,
     /// For a BIC, the account that stands for all its customers who have none in the ledger.
     settlement: HashMap<String, AccountId>,
-    /// Those accounts, by their member.
-    settlement_of: HashMap<MemberId, BTreeSet<AccountId>>,
 }
 
 /// What a file says of a payer or a payee.
@@ -51,12 +49,10 @@ pub(crate) struct Resolved {
     pub(crate) written: String,
     /// The member that the file names by its id.
     pub(crate) member: Option<MemberId>,
-    /// If the directory chose the account: those that an earlier directory is likely to have chosen.
-    pub(crate) others: Option<Vec<AccountId>>,
 }
 
 impl Party<'_> {
-    /// What tells it from others, whatever the directory says. Many customers may share a settlement account.
+    /// What tells it from others, whatever the directory says. Ids are made from this, so it must never change.
     fn name(&self) -> String {
         let text = self.iban.or(self.number).or(self.bic).unwrap_or_default();
         whole_number(text).map_or_else(|| compact(text), |number| number.to_string())
@@ -64,18 +60,26 @@ impl Party<'_> {
 }
 
 impl Directory {
-    /// Reads CSV with the columns `member`, `account`, and `iban` or `bic` or both. A row with a BIC and no IBAN
+    /// Reads CSV with the columns `member`, `account`, and perhaps `iban` and `bic`. A row with a BIC and no IBAN
     /// gives that bank's settlement account.
     pub fn read(bytes: &[u8]) -> Result<Self, FileError> {
-        let mut directory = Self::default();
-        kestrel_sheet::read(decode(bytes)?.as_bytes(), &COLUMNS, |row| {
-            let member = MemberId(row.required("member", whole_number, ID_ADVICE)?);
-            let account = AccountId(row.required("account", whole_number, ID_ADVICE)?);
+        let (mut directory, text, mut open_row) = (Self::default(), decode(bytes)?, None);
+        kestrel_sheet::read(text.as_bytes(), &COLUMNS, |row| {
+            row.check_unshifted(row.columns(), &["member", "account", "iban"])?;
+            // Without its IBAN, the row would give a settlement account.
+            let lacks_iban =
+                row.text("iban").is_none() && row.columns_from_last_cell().any(|it| it == "iban");
+            open_row =
+                (row.ends_in("member") || row.ends_in("account") || lacks_iban).then_some(row.line);
+            let member = MemberId(row.required("member", id_number, ID_ADVICE)?);
+            let account = AccountId(row.required("account", id_number, ID_ADVICE)?);
             directory
                 .add(member, account, row.text("iban"), row.text("bic"))
                 .map_err(|why| FileError::at(row.line, why))
         })?;
-        Ok(directory)
+        open_row
+            .filter(|_| ends_within_a_row(&text))
+            .map_or(Ok(directory), |line| Err(cut_short(line)))
     }
 
     fn add(
@@ -97,22 +101,16 @@ impl Directory {
                 assign(&mut self.accounts, &iban, account, "account")
             }
             (None, Some(bic)) => {
-                self.settlement_of.entry(member).or_default().insert(account);
                 self.ibans.insert(account, None);
                 assign(&mut self.settlement, &bic, account, "settlement account")
             }
-            (None, None) => Err("the row needs an iban or a bic".into()),
+            (None, None) => Ok(()),
         }
     }
 
     /// The IBAN of an account, if it has exactly one and stands for no other customers.
     pub(crate) fn iban(&self, account: AccountId) -> Option<&str> {
         self.ibans.get(&account)?.as_deref()
-    }
-
-    /// Each account that has such an IBAN.
-    pub(crate) fn customers(&self) -> HashMap<AccountId, String> {
-        self.ibans.iter().filter_map(|(account, iban)| Some((*account, iban.clone()?))).collect()
     }
 
     /// The member that has a BIC, if the directory lists it.
@@ -125,9 +123,8 @@ impl Directory {
         self.members.values().any(|listed| member.is_none_or(|member| member == *listed))
     }
 
-    /// Whether it lists accounts, but not this one.
-    pub(crate) fn omits(&self, account: AccountId) -> bool {
-        !self.owners.is_empty() && !self.owners.contains_key(&account)
+    pub(crate) fn lists(&self, account: AccountId) -> bool {
+        self.owners.contains_key(&account)
     }
 
     /// Finds a party's account.
@@ -137,12 +134,6 @@ impl Directory {
         let has_listed_iban = party.iban.is_some() && self.accounts.contains_key(&name);
         let pool =
             bic.as_ref().filter(|_| !has_listed_iban).and_then(|it| by_bic(&self.settlement, it));
-        let others = party.iban.or(party.bic).map(|_| {
-            let settlement = self.owners.get(&account).and_then(|it| self.settlement_of.get(it));
-            let mut others = settlement.cloned().unwrap_or_default();
-            others.extend(party.number.and_then(whole_number).map(AccountId));
-            others.into_iter().collect()
-        });
         let written =
             format!("{name}@{}", bic.filter(|_| party.iban.is_none()).unwrap_or_default());
         Ok(Resolved {
@@ -152,7 +143,6 @@ impl Directory {
             name,
             written,
             member: party.member,
-            others,
         })
     }
 
@@ -164,14 +154,18 @@ impl Directory {
         let member = bic.as_ref().and_then(|bic| by_bic(&self.members, bic)).or(party.member);
         let is_listed =
             |account: &AccountId| member.is_some() && self.owners.get(account) == member.as_ref();
-        let numbered =
-            party.number.filter(|_| iban.is_none()).and_then(whole_number).map(AccountId);
+        let number = party.number.filter(|_| iban.is_none());
+        let numbered = number.and_then(id_number).map(AccountId);
+        if let Some((text, listed)) = number.zip(numbered.filter(is_listed))
+            && bic.is_some()
+            && text != listed.to_string()
+        {
+            return Err(format!(
+                "`{text}` may be account {listed} or another customer of that bank: write {listed}, or give an IBAN"
+            ));
+        }
         let account = (iban.as_ref().and_then(|iban| self.accounts.get(iban).copied()))
-            .or_else(|| {
-                self.accounts
-                    .get(&checked_iban(party.number.filter(|_| iban.is_none())?).ok()?)
-                    .copied()
-            })
+            .or_else(|| self.accounts.get(&checked_iban(number?).ok()?).copied())
             .or_else(|| numbered.filter(|account| bic.is_none() || is_listed(account)))
             .or_else(|| by_bic(&self.settlement, bic.as_ref()?));
         let account = account.ok_or_else(|| match (&iban, &bic, party.number) {

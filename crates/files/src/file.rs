@@ -1,13 +1,10 @@
 //! What a file asks for, whatever its format.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    fmt::Display,
-};
+use std::{collections::BTreeMap, fmt::Display};
 
 use jiff::Timestamp;
 use kestrel_sheet::SheetError;
-use kestrel_types::{AccountId, Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
+use kestrel_types::{Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
 
 use crate::ids::IdSource;
 
@@ -16,7 +13,7 @@ use crate::ids::IdSource;
 pub struct PaymentFile {
     /// `csv`, or the name of a message, such as `pain.001.001.09`.
     pub format: String,
-    /// Its sender's name for it. A CSV file may have none.
+    /// Its sender's name for it. CSV that has none can be checked, but not sent.
     pub message_id: Option<String>,
     /// The name that a message is claimed under, if its own is another file's. It changes no payment id.
     pub new_name: Option<String>,
@@ -24,16 +21,12 @@ pub struct PaymentFile {
     pub due: Option<Due>,
     /// When it was made, if that is known. It is not sent if any history since then may be past retention.
     pub created: Option<Timestamp>,
-    /// The latest moment that a message's date can mean. That is later than `created` if the date has no offset.
-    pub created_by: Option<Timestamp>,
-    /// Whether its sender vouches that the history that is past retention has none of it, whatever its date.
+    /// Whether its sender vouches that nothing which the ledger cannot show has paid any of it, whatever its date.
     pub is_late: bool,
+    /// Whether it is CSV that no total has shown to be whole. It is then sent only if it was claimed before.
+    pub(crate) lacks_total: bool,
     /// In the order of the file.
     pub items: Vec<Item>,
-    /// For each id that only its position tells from an earlier one: the first id of that series.
-    pub series: HashMap<PaymentId, PaymentId>,
-    /// The directory's IBAN for each account that belongs to one customer.
-    pub ibans: HashMap<AccountId, String>,
 }
 
 /// One transaction of a file.
@@ -57,21 +50,15 @@ pub(crate) struct Origin {
     /// Its payer, payee, references and date as the file has them, parted by NUL. Claims hold a digest of this, so it
     /// must never change.
     pub(crate) written: String,
-    /// If it has a UETR, the id that it would have without that.
+    /// If it has both a UETR and a `TxId`, the id that the `TxId` alone would have given it.
     pub(crate) id_without_uetr: Option<PaymentId>,
     /// The member that the file names as the debtor's bank, if it does so by id.
     pub(crate) sender: Option<MemberId>,
-    /// Whether the directory chose either account.
-    pub(crate) uses_directory: bool,
-    /// Its payer's and payee's accounts by release 0.2.0, which takes any number beside a BIC for a bank's customer.
-    pub(crate) former_accounts: Option<(AccountId, AccountId)>,
     /// Whether a settlement account stands for its payer.
     pub(crate) is_payer_pooled: bool,
     /// Likewise for its payee.
     pub(crate) is_payee_pooled: bool,
-    /// Whether its reference is the creditor's structured one, which is no part of an id.
-    pub(crate) is_reference_structured: bool,
-    /// Whether it returns a payment that it names by nothing but a `TxId`, which several banks may have used.
+    /// Whether it returns a payment whose UETR and payer it does not name. Several banks may have used a `TxId`.
     pub(crate) is_original_vague: bool,
 }
 
@@ -135,18 +122,17 @@ pub enum Action {
 /// What the sender says of a file.
 #[derive(Clone, Debug, Default)]
 pub struct Terms {
-    /// The name of a CSV file, from which its rows that have no id get theirs. For a message, it tells
-    /// that from another with the same `MsgId`.
+    /// The name of a CSV file. For a message, it tells that from another payer's with the same `MsgId`.
     pub message_id: Option<String>,
     /// When a CSV file was made. None of its rows was sent before then.
     pub created: Option<Timestamp>,
     /// The account or IBAN that pays the CSV rows that name none.
     pub from: Option<String>,
-    /// The currency of the CSV rows that name none. By default it is the euro.
+    /// The currency of the CSV rows that name none. In a file without a title it is the euro by default.
     pub currency: Option<Currency>,
     /// How many transactions the file must have.
     pub count: Option<usize>,
-    /// What its amounts must add up to, as a decimal number.
+    /// What its amounts must add up to, as a decimal number. For CSV it must have the currency's decimals.
     pub total: Option<String>,
     /// How long the payees of a pacs.008 have to accept. With `None` they are paid unasked.
     pub offer_lifetime_ms: Option<u32>,
@@ -171,6 +157,17 @@ pub enum FileError {
 impl FileError {
     pub(crate) fn at(line: u64, what: impl Display) -> Self {
         Self::At(line, what.to_string())
+    }
+}
+
+impl PaymentFile {
+    pub(crate) fn is_csv(&self) -> bool {
+        self.format == "csv"
+    }
+
+    /// Whether it is a message of payments, whose `MsgId` a customer may have chosen.
+    pub(crate) fn can_be_renamed(&self) -> bool {
+        !self.is_csv() && self.items.iter().all(|it| matches!(it.action, Action::Pay { .. }))
     }
 }
 

@@ -9,7 +9,6 @@ mod file;
 mod ids;
 mod read;
 mod send;
-mod spreadsheet;
 mod text;
 pub mod write;
 

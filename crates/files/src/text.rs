@@ -54,26 +54,16 @@ fn check_unmixed(bytes: &[u8]) -> Result<(), FileError> {
     }
 }
 
-/// What `text` would be if the code page of another alphabet had been taken for Windows-1252, or if that were undone.
-pub(crate) fn in_other_alphabets(text: &str) -> Vec<String> {
-    const CODE_PAGES: &str =
-        "cp1251 cp866 koi8-r x-mac-cyrillic cp1253 cp1255 cp1256 windows-874 sjis gbk big5 euc-kr";
-    let misread = |written: &'static Encoding, read: &'static Encoding| {
-        let (bytes, _, is_lossy) = written.encode(text);
-        let other = read.decode_without_bom_handling_and_without_replacement(&bytes)?;
-        (!is_lossy).then(|| other.trim().to_owned())
-    };
-    let pages = CODE_PAGES.split(' ').filter_map(|label| Encoding::for_label(label.as_bytes()));
-    pages.flat_map(|it| [misread(it, WINDOWS_1252), misread(WINDOWS_1252, it)]).flatten().collect()
+/// Whether the last row of a table may have been cut short. Many programs end a whole file so.
+pub(crate) fn ends_within_a_row(text: &str) -> bool {
+    let last_line = text.rsplit(['\n', '\r']).next().unwrap_or_default();
+    last_line.contains(char::is_alphanumeric) && !last_line.ends_with('"')
 }
 
-/// What `text` would be if UTF-8 had been taken for Windows-1252, or if that mistake were undone.
-pub(crate) fn other_readings(text: &str) -> Vec<String> {
-    if text.is_ascii() {
-        return Vec::new();
-    }
-    let garbled = WINDOWS_1252.decode_without_bom_handling(text.as_bytes()).0;
-    let (bytes, _, is_lossy) = WINDOWS_1252.encode(text);
-    let restored = str::from_utf8(&bytes).ok().filter(|_| !is_lossy);
-    [&*garbled].into_iter().chain(restored).map(|it| it.trim().into()).collect()
+/// The refusal of such a row, where no total could show the cut.
+pub(crate) fn cut_short(line: u64) -> FileError {
+    FileError::at(
+        line,
+        "the file may be cut short in this row: if it is whole, end it with a line break",
+    )
 }

@@ -2,17 +2,16 @@
 //!
 //! The file may be UTF-8 or marked UTF-16, have any usual delimiter, a title above the header, names
 //! in any case, and empty rows and columns. No cell that holds anything below the header is passed over.
+//! A title is never interpreted.
 
-mod quotes;
-mod title;
+mod value;
 
 use std::io::{self, Cursor, Read};
 
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-pub use crate::quotes::{Pair, Quotes};
-use crate::title::{Title, is_code, is_value};
+use crate::value::is_value;
 
 const DELIMITERS: &[u8] = b",;\t|";
 /// Follows the file. Every record then ends in a newline, and so has its line just before the reader's. The form feed is
@@ -48,14 +47,6 @@ pub enum SheetError {
     )]
     LongRow(u64),
     #[error(
-        "line {line} says `{named}`, but a row that names no currency would be in {code}: add a `currency` column"
-    )]
-    TitleCurrency { line: u64, named: String, code: String },
-    #[error(
-        "line {line} says that amounts are in {unit}, but they would not be read so: convert them, and remove that line"
-    )]
-    TitleUnit { line: u64, unit: String },
-    #[error(
         "line {0} opens a quotation mark that takes in the rows below it, or the end of the file: close or remove it"
     )]
     OpenQuote(u64),
@@ -77,8 +68,8 @@ pub struct Columns {
 pub struct Row<'a> {
     record: &'a ByteRecord,
     names: &'a [Option<&'static str>],
-    title: &'a Title,
-    delimiter: u8,
+    /// Whether any text stands above the header.
+    pub has_title: bool,
     /// The line on which it ends.
     pub line: u64,
 }
@@ -99,27 +90,20 @@ pub fn read<E: From<SheetError>>(
     let (delimiter, title_rows) = columns.find_header(&head).unwrap_or((b',', 0));
     let mut reader = reader(delimiter, Cursor::new(head).chain(input).chain(END));
     let mut record = ByteRecord::new();
-    let mut title = Title::default();
+    let mut has_title = false;
     for _ in 0..title_rows {
         reader.read_byte_record(&mut record).map_err(SheetError::from)?;
         let (line, text) = (reader.position().line() - 1, Vec::from_iter(&record).join(&delimiter));
         columns.check_title(&record, &text, delimiter, line)?;
-        title.0.push((line, String::from_utf8_lossy(&text).into()));
+        // Excel reads `sep=;` as the name of the delimiter.
+        has_title |= record.iter().any(|cell| {
+            !matches!(trim(cell), b"" | [b's', b'e', b'p', b'='] | [b's', b'e', b'p', b'=', _])
+        });
     }
-    check_units(&title, &["thousands", "millions", "thousand", "million"])?;
     reader.read_byte_record(&mut record).map_err(SheetError::from)?;
     let names = columns.names_in(&record)?;
     let last_required =
         names.iter().rposition(|it| it.is_some_and(|it| columns.required.contains(&it)));
-    // A comma may split a number, but other delimiters split only free text.
-    let has_early_text = names[..last_required.unwrap_or(0)]
-        .iter()
-        .any(|it| matches!(it, Some("reference" | "name")));
-    let amount = names.iter().position(|it| *it == Some("amount"));
-    let may_split = |record: &ByteRecord| {
-        has_early_text
-            || delimiter == b',' && may_split_number(record, amount, last_required.unwrap_or(0))
-    };
     let is_like_a_row = |line: &[u8]| {
         line.iter().any(u8::is_ascii_digit)
             && line.split(|it| *it == delimiter).nth(last_required.unwrap_or(0)).is_some()
@@ -132,8 +116,6 @@ pub fn read<E: From<SheetError>>(
                 && is_like_a_row(cell)
                 && values.count() >= columns.required.len().min(2)
     };
-    let (mut long_row, mut first_width, mut are_alike, mut rows) = (None, None, true, 0u64);
-    let mut two_amounts = None;
     while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
         if record.iter().any(takes_in_a_row) {
@@ -150,119 +132,36 @@ pub fn read<E: From<SheetError>>(
             }
             is_empty = false;
         }
-        if is_empty {
-            continue;
-        } else if may_split(&record)
-            && may_be_shifted(&record, names.len(), last_required.unwrap_or(0))
-            && (delimiter == b',' || !is_all_quoted(&record, reader.position()))
-        {
-            long_row.get_or_insert(line);
-            if record.iter().skip(last_required.unwrap_or(0)).any(has_decimals) {
-                return Err(SheetError::LongRow(line).into());
-            }
+        if !is_empty {
+            visit(Row { record: &record, names: &names, has_title, line })?;
         }
-        // The tail of a text may look like an amount, and then only the other rows' lengths show the split.
-        if has_early_text
-            && record.len() > names.len()
-            && record
-                .iter()
-                .skip(last_required.unwrap_or(0) + 1)
-                .take(record.len() - names.len())
-                .any(has_decimals)
-            && !is_all_quoted(&record, reader.position())
-        {
-            two_amounts.get_or_insert(line);
-        }
-        are_alike &= *first_width.get_or_insert(record.len()) == record.len();
-        rows += 1;
-        if let Some(line) = long_row
-            .filter(|_| delimiter == b',')
-            .or(long_row.or(two_amounts).filter(|_| !are_alike))
-        {
-            return Err(SheetError::LongRow(line).into());
-        }
-        visit(Row { record: &record, names: &names, title: &title, delimiter, line })?;
     }
-    // Every amount may have a comma, but several rows that are equally long merely end in any other delimiter.
-    long_row.filter(|_| rows == 1).map_or(Ok(()), |line| Err(SheetError::LongRow(line).into()))
-}
-
-/// Whether a row has more than `width` cells because one holds the delimiter, which moved a value past the last column that
-/// is required. Some programs merely end each row with a delimiter. A number that has its decimals is in its place.
-fn may_be_shifted(record: &ByteRecord, width: usize, last_required: usize) -> bool {
-    let mut beyond = record.iter().skip(last_required + 1).take(record.len().saturating_sub(width));
-    beyond.any(|cell| is_value(cell) && !is_code(trim(cell)))
-        && !has_decimals(&record[last_required])
-}
-
-/// Whether a comma may have split an amount or an account's number. `amount` is the position of that column, if any.
-fn may_split_number(record: &ByteRecord, amount: Option<usize>, last_required: usize) -> bool {
-    let next = trim(record.get(last_required + 1).unwrap_or_default());
-    match amount.and_then(|at| record.get(at)) {
-        Some(amount) => !has_decimals(amount) || next.len() == 3,
-        // Only a payment has an IBAN in a column that is required.
-        None => !matches!(next, [b'A'..=b'Z', b'A'..=b'Z', b'0'..=b'9', ..]),
-    }
-}
-
-/// Whether a cell is a number with decimals, and perhaps a currency.
-fn has_decimals(cell: &[u8]) -> bool {
-    const CURRENCY_LETTERS_MAX: usize = 3;
-    let end = cell.iter().rposition(u8::is_ascii_digit).map_or(0, |last| last + 1);
-    let ([whole @ .., b'0'..=b'9', mark @ (b'.' | b','), _]
-    | [whole @ .., b'0'..=b'9', mark @ (b'.' | b','), _, _]) = &cell[..end]
-    else {
-        return false;
-    };
-    !whole.contains(mark)
-        && cell.iter().filter(|it| it.is_ascii_alphabetic()).count() <= CURRENCY_LETTERS_MAX
-}
-
-/// Whether a record that was read up to `end` had a pair of quotation marks for each cell that holds anything.
-fn is_all_quoted(record: &ByteRecord, end: &csv::Position) -> bool {
-    let Some(start) = record.position() else { return false };
-    let written = (end.byte() - start.byte()).saturating_sub(end.line() - start.line());
-    let bytes = record.as_slice().iter().map(|byte| match byte {
-        b'\n' => 0,
-        b'"' => 2,
-        _ => 1,
-    });
-    let marks = 2 * record.iter().filter(|cell| !cell.is_empty()).count();
-    written >= (bytes.sum::<usize>() + marks + record.len() - 1) as u64
-}
-
-fn check_units(title: &Title, wrong: &[&str]) -> Result<(), SheetError> {
-    let named = title.unit_among(wrong);
-    named.map_or(Ok(()), |(line, unit)| Err(SheetError::TitleUnit { line, unit: unit.into() }))
+    Ok(())
 }
 
 impl Row<'_> {
-    /// Fails if the table's title names another currency than that of this ISO 4217 code.
-    pub fn assume_currency(&self, code: &str) -> Result<(), SheetError> {
-        self.title.other_currency(code).map_or(Ok(()), |(line, named)| {
-            Err(SheetError::TitleCurrency { line, named: named.into(), code: code.into() })
-        })
+    /// The header's columns, in their order.
+    pub fn columns(&self) -> impl Iterator<Item = &'static str> {
+        self.names.iter().flatten().copied()
     }
 
-    /// Fails if the table's title says that its amounts are in minor units.
-    pub fn assume_whole_units(&self) -> Result<(), SheetError> {
-        check_units(
-            self.title,
-            &["cent", "cents", "eurocent", "eurocents", "pence", "fils", "minor"],
-        )
+    /// Those from the row's last cell on, which it would have lost if it had been cut short.
+    pub fn columns_from_last_cell(&self) -> impl Iterator<Item = &'static str> {
+        self.names.iter().skip(self.record.len() - 1).flatten().copied()
     }
 
-    /// The cells to the right of a column's, each with its column, if only commas part them, as within one number.
-    pub fn after_commas(&self, column: &str) -> impl Iterator<Item = (&'static str, &str)> {
-        let cells = self.names.iter().zip(self.record).filter(|_| self.delimiter == b',');
-        let right = cells.skip_while(move |(name, _)| **name != Some(column)).skip(1);
-        right.map_while(|(name, cell)| name.zip(str::from_utf8(cell).ok()))
-    }
-
-    /// The cell in a column and the one to its right.
-    pub fn pair(&self, column: &str) -> Option<Pair> {
-        let column = self.names.iter().position(|name| *name == Some(column))?;
-        Some(Pair { row_byte: self.record.position()?.byte().try_into().ok()?, column })
+    /// Fails if the row has more cells than the header, while among `columns` free text precedes one of `guarded`. A
+    /// delimiter in that text may have moved the cells. Elsewhere, surplus empty cells are dropped.
+    pub fn check_unshifted(
+        &self,
+        columns: impl Iterator<Item = &'static str>,
+        guarded: &[&str],
+    ) -> Result<(), SheetError> {
+        let mut after_text = columns.skip_while(|it| !["reference", "name", "id"].contains(it));
+        match self.record.len() > self.names.len() && after_text.any(|it| guarded.contains(&it)) {
+            true => Err(SheetError::LongRow(self.line)),
+            false => Ok(()),
+        }
     }
 
     /// The text in a column, unless the column is absent, or its cell is blank or not UTF-8.
@@ -273,11 +172,6 @@ impl Row<'_> {
     /// Whether the row's last cell is in this column.
     pub fn ends_in(&self, column: &str) -> bool {
         self.names.iter().take(self.record.len()).next_back() == Some(&Some(column))
-    }
-
-    /// The first of the header's columns that the row ends before, if any.
-    pub fn first_absent(&self) -> Option<&'static str> {
-        self.names.iter().skip(self.record.len()).find_map(|name| *name)
     }
 
     fn cell(&self, column: &str) -> &[u8] {
@@ -390,6 +284,11 @@ pub fn whole_number(text: &str) -> Option<u64> {
         (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|it| it.len() == 3);
     let may_be_decimal = groups.len() == 2 && ",.".contains(separator);
     groups.concat().parse().ok().filter(|_| is_grouped && !may_be_decimal)
+}
+
+/// The number of an account or a member. With a plus sign it is a telephone's, or some other name.
+pub fn id_number(text: &str) -> Option<u64> {
+    whole_number(text).filter(|_| !text.starts_with('+'))
 }
 
 fn decoded(input: impl Read) -> impl Read {

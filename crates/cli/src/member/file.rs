@@ -49,7 +49,8 @@ enum Command {
         /// Write how each transaction stands: as CSV if the name ends in .csv, and else as a pacs.002.
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
-        /// Pay a file that is older than the retained history. What it paid before then without --late may be paid again.
+        /// Pay a file that is older than the retained history or the ledger's upgrade. What the ledger cannot show to be
+        /// paid may be paid again.
         #[arg(long)]
         late: bool,
     },
@@ -71,21 +72,21 @@ struct Input {
     /// Refuse the file unless it has this many transactions.
     #[arg(long)]
     count: Option<usize>,
-    /// Refuse the file unless its amounts add up to this, such as 1234.50.
+    /// Refuse the file unless its amounts add up to this, such as 1234.50. CSV needs it at its first run.
     #[arg(long, value_name = "SUM")]
     total: Option<String>,
-    /// CSV: your name for this file, from which rows with no id get theirs. Give the same at every run. A message
+    /// The name of a CSV file, which no other may have. Give the same at every run. A message
     /// takes one only if another customer's message has used its MsgId.
     #[arg(long, value_name = "NAME")]
     message_id: Option<String>,
     /// CSV: the date or time at which the file was first made. Give the same at every run. It is needed once any
-    /// of the ledger's history is past retention.
+    /// of the ledger's history is past retention, or if some of it is from before rules 4.
     #[arg(long, value_name = "YYYY-MM-DD", value_parser = kestrel_files::earliest_time)]
     created: Option<Timestamp>,
     /// CSV: the account or IBAN that pays the rows which name none.
     #[arg(long, value_name = "ACCOUNT")]
     from: Option<String>,
-    /// CSV: the currency of the rows which name none [default: EUR]
+    /// CSV: the currency of the rows which name none [default: EUR, unless the file has a title]
     #[arg(long, value_name = "CODE", value_parser = iso_4217)]
     currency: Option<Currency>,
     /// pacs.008: how long each payee has to accept.
@@ -210,7 +211,7 @@ fn exit_code((item, status): (&Item, &Status)) -> u8 {
         Status::Rejected(..) if matches!(item.action, Action::Answer { .. }) => 0,
         Status::Settled(_) | Status::Offered(_) => 0,
         Status::Refused(..) | Status::Rejected(..) => 3,
-        Status::Conflict | Status::Withheld(..) => 4,
+        Status::Withheld(..) => 4,
         Status::Unknown(_) => 5,
     }
 }
@@ -285,10 +286,6 @@ fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Valu
 
 fn advice(status: &Status) -> Option<&'static str> {
     Some(match status {
-        Status::Conflict => {
-            "Those in conflict differ from what was sent before, and this run did not pay them. Send the file as it \
-             was, with any new rows at its end."
-        }
         Status::Withheld(doubt, _) => doubt.advice(),
         Status::Unknown(kestrel_client::Error::TooOld) => {
             "Those that are too old may have been paid before the retained history. Check your records or the archive."

@@ -9,7 +9,6 @@ use roxmltree::Document;
 use super::{
     check_sum, earliest_time,
     element::{Element, Result},
-    latest_time,
     parties::{self, Role},
     statuses::{self, Verdict},
     transfer,
@@ -106,28 +105,24 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         header.require(&["NbOfTxs"])?;
         check_totals(header, &items)?;
     }
-    let is_named = |item: &Item| matches!(item.origin.source, IdSource::Payment { .. });
-    if new_name.is_some() && !items.iter().any(is_named) {
+    if new_name.is_some() && matches!(kind, Kind::Status | Kind::Return) {
         return Err(FileError::Whole(
-            "--message-id is only for payments that have no id of their own".into(),
+            "--message-id is only for CSV and for messages of payments".into(),
         ));
     }
     let versioned = message.node.tag_name().namespace().and_then(|it| it.rsplit(':').next());
     let format = versioned.filter(|it| it.starts_with(name)).unwrap_or(name).into();
     let created = header.find(&["CreDtTm"])?.map(|it| it.parse(earliest_time)).transpose()?;
-    let created_by = header.find(&["CreDtTm"])?.map(|it| it.parse(latest_time)).transpose()?;
-    let (series, due) = (reader.ids.series, reader.due);
+    let due = reader.due;
     Ok(PaymentFile {
         format,
         message_id: Some(message_id.into()),
         new_name,
         due,
         created,
-        created_by,
         is_late: false,
         items,
-        series,
-        ibans: directory.customers(),
+        lacks_total: false,
     })
 }
 
@@ -160,7 +155,7 @@ fn check_totals(header: Element<'_>, items: &[Item]) -> Result<()> {
     }
     for name in ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"] {
         let Some(sum) = header.find(&[name])? else { continue };
-        check_sum(&sum.text(), items).map_err(|why| sum.error(why))?;
+        check_sum(&sum.text(), items, false).map_err(|why| sum.error(why))?;
         if let Some(code) = sum.node.attribute("Ccy")
             && let Some(other) = Item::totals(items)
                 .into_keys()
@@ -235,23 +230,14 @@ impl<'a> Reader<'a> {
         written.extend(
             remittance.into_iter().flat_map(Element::leaves).map(|it| format!("\0{}", it.text())),
         );
-        let uses_directory = from.others.is_some() || to.others.is_some();
         let (id, source) = id.unwrap_or_else(|| self.ids.of_row(self.message_id, from, &to, plain));
-        let id_without_uetr =
-            transaction.find(&["PmtId", "UETR"])?.map(|_| match by_transaction_id(&names) {
-                Some((id, _)) => id,
-                None => self.ids.peek(self.message_id, from.account_in_id, &to.name, plain),
-            });
         let origin = Origin {
             source,
             written,
-            id_without_uetr: id_without_uetr.filter(|it| *it != id),
+            id_without_uetr: by_transaction_id(&names).map(|(id, _)| id).filter(|it| *it != id),
             sender: from.member,
-            uses_directory,
-            former_accounts: Some((from.account_in_id, to.account_in_id)),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
-            is_reference_structured: structured.is_some(),
             is_original_vague: false,
         };
         Ok(Item {
@@ -304,16 +290,12 @@ impl<'a> Reader<'a> {
                 PaymentId::from_name(&format!("return\0{payment_id}\0{own}")),
                 IdSource::Transaction,
             ),
-            None => (
-                self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
-                IdSource::Return,
-            ),
+            None => self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
         };
         let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
         let reason = reason([transaction].into_iter().chain(group), "RtrRsnInf")?;
         let written = format!("{payment_id}\0{}", self.date(transaction)?);
-        let is_original_vague =
-            payer.is_none() && original == Original::default() && !has_original_uuid(transaction)?;
+        let is_original_vague = payer.is_none() && transaction.text_at(&["OrgnlUETR"])?.is_none();
         Ok(Item {
             line: transaction.line(),
             id,

@@ -1,7 +1,5 @@
 //! From bytes to a checked [`PaymentFile`].
 
-mod commas;
-mod cut;
 mod element;
 mod iso20022;
 mod parties;
@@ -31,17 +29,19 @@ impl PaymentFile {
                 "the count is {expected}, but the file has {count} transactions"
             )));
         } else if let Some(total) = &terms.total {
-            check_sum(total, &file.items)
+            check_sum(total, &file.items, file.is_csv())
                 .map_err(|why| FileError::Whole(format!("the total {why}")))?;
         }
         let mut lines = HashMap::with_capacity(count);
-        for Item { id, line, action, .. } in &file.items {
+        for Item { id, line, action, origin, .. } in &file.items {
             let payer = if let Action::Answer { payer, .. } = action { *payer } else { None };
-            if let Some(first) = lines.insert((id, payer), line) {
-                return Err(FileError::at(
-                    *line,
-                    format!("this has the same id as the transaction at line {first}"),
-                ));
+            let ids = [(Some(id), "id"), (origin.id_without_uetr.as_ref(), "TxId")];
+            for (id, kind) in ids.into_iter().filter_map(|(id, kind)| Some((id?, kind))) {
+                if let Some(first) = lines.insert((id, payer), line) {
+                    let why =
+                        format!("this has the same {kind} as the transaction at line {first}");
+                    return Err(FileError::At(*line, why));
+                }
             }
         }
         Ok(file)
@@ -50,26 +50,24 @@ impl PaymentFile {
 
 /// The earliest moment that a date or a time can mean. One without an offset may be that of the easternmost zone.
 pub fn earliest_time(text: &str) -> Result<Timestamp, &'static str> {
-    time_in_zone(text, 14)
-}
-
-fn latest_time(text: &str) -> Result<Timestamp, &'static str> {
-    time_in_zone(text, -12)
-}
-
-fn time_in_zone(text: &str, offset_hours: i8) -> Result<Timestamp, &'static str> {
-    let local = |_| tz::offset(offset_hours).to_timestamp(text.parse::<DateTime>()?);
+    let local = |_| tz::offset(14).to_timestamp(text.parse::<DateTime>()?);
     text.parse().or_else(local).map_err(|_| "a time is YYYY-MM-DD, or YYYY-MM-DDThh:mm:ssZ")
 }
 
-/// A control sum adds up the amounts as they are written, whatever their currencies.
-fn check_sum(stated: &str, items: &[Item]) -> Result<(), String> {
+/// A control sum adds up the amounts as they are written, whatever their currencies. If it `needs_decimals`, it
+/// cannot be the sum of a column of minor units.
+fn check_sum(stated: &str, items: &[Item], needs_decimals: bool) -> Result<(), String> {
     let totals = Item::totals(items);
     let finest = totals.keys().copied().max_by_key(|it| it.decimals()).unwrap_or(Currency::EUR);
     let decimals = |currency: Currency| u32::from(currency.decimals().unwrap_or(0));
     let sum: u128 =
         totals.iter().map(|(it, sum)| sum * 10u128.pow(decimals(finest) - decimals(*it))).sum();
+    let written_decimals = stated.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     match finest.parse_amount(stated.strip_prefix('+').unwrap_or(stated)) {
+        Ok(_) if needs_decimals && written_decimals != decimals(finest) as usize => Err(format!(
+            "is {stated}, but {finest} has {} decimals: write the total with them, and amounts in whole units",
+            decimals(finest)
+        )),
         Ok(Amount(minor)) if u128::from(minor) == sum => Ok(()),
         Ok(_) => {
             Err(format!("is {stated}, but the amounts add up to {}", finest.format_amount(sum)))

@@ -31,7 +31,12 @@ impl<'a> Bank<'a> {
         let Some(agent) = agent else { return Ok(Self::default()) };
         let bank = agent.find(&["FinInstnId"])?.unwrap_or(agent);
         let bank = bank.find(&["CmbndId"])?.unwrap_or(bank);
-        let number = |text: &str| text.parse().map_err(|_| "a member's id is a number");
+        let number = |text: &str| {
+            text.parse()
+                .ok()
+                .filter(|_| !text.starts_with('+'))
+                .ok_or("a member's id has only digits")
+        };
         let bic = bank.find(&["BICFI"])?.or(bank.find(&["BIC"])?);
         let scheme = bank.find(&["ClrSysMmbId", "ClrSysId"])?.and_then(|it| it.leaves().next());
         let member = bank.find(&["ClrSysMmbId", "MmbId"])?.filter(|_| bic.or(scheme).is_none());
@@ -77,8 +82,8 @@ pub(super) fn account(directory: &Directory, parent: Element<'_>, role: Role) ->
     let (iban, number, bic) = (iban.as_deref(), number.as_deref(), bic.as_deref());
     let party = Party { iban, number, bic, member: bank.member };
     let resolved = directory.resolve(&party).and_then(|resolved| match bank.member {
-        Some(member) if role == Role::Creditor && directory.omits(resolved.account) => Err(format!(
-            "the directory does not show that account {} is with member {member}: list it there",
+        Some(member) if role == Role::Creditor && !directory.lists(resolved.account) => Err(format!(
+            "the directory does not show that account {} is with member {member}: list it there, in a row of the columns `member` and `account`",
             resolved.account
         )),
         _ => Ok(resolved),

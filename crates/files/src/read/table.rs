@@ -1,14 +1,17 @@
 //! Payments as CSV.
+//!
+//! The sender's total shows a lost row, a split amount and a wrong unit. What it cannot show is refused here.
 
 use kestrel_sheet::{Columns, Row};
 use kestrel_types::{Amount, Currency, InvalidAmount, PaymentId};
 
-use super::{commas::Commas, cut::LastCells, transfer};
+use super::transfer;
 use crate::{
     Action, Directory, FileError, Item, Names, PaymentFile, Terms,
     directory::Party,
     file::Origin,
     ids::{IdMaker, IdSource},
+    text::{cut_short, ends_within_a_row},
 };
 
 /// A payee's `name` is for the people who read the file, and is not sent.
@@ -23,75 +26,45 @@ pub(super) fn read(
     terms: &Terms,
 ) -> Result<PaymentFile, FileError> {
     let (mut items, mut ids) = (Vec::new(), IdMaker::default());
-    let (mut is_cut, mut decimals_min) = (false, None);
-    let (mut points, mut is_currency_assumed) = (Points::default(), false);
-    let (mut commas, mut last_cells) = (Commas::default(), LastCells::default());
+    let (mut points, mut open_row) = (Points::default(), None);
     kestrel_sheet::read(text.as_bytes(), &COLUMNS, |row| {
-        if items.is_empty() {
-            row.assume_whole_units()?;
-        }
-        if row.text("currency").is_none() && !is_currency_assumed {
-            row.assume_currency(&terms.currency.unwrap_or(Currency::EUR).to_string())?;
-            is_currency_assumed = true;
-        }
-        let amount = row.text("amount").unwrap_or_default();
-        commas.check(&row, amount, terms.message_id.is_none())?;
-        let decimals = amount.rsplit_once(['.', ',']).map_or(0, |(_, it)| it.len());
-        let item = payment(&row, directory, terms, &mut ids)
-            .map_err(|why| FileError::at(row.line, why))?;
-        // An amount has its currency's decimals, unless a row above it has fewer.
-        let usual = item.action.money().and_then(|(_, currency)| currency.decimals());
-        let expected = decimals_min.or(usual.map(usize::from));
-        let is_short = terms.total.is_none()
-            && row.ends_in("amount")
-            && text.ends_with(amount)
-            && Some(decimals) < expected;
-        is_cut = last_cells.falls_short(&row) || row.first_absent().is_some() || is_short;
-        decimals_min = Some(decimals.min(decimals_min.unwrap_or(decimals)));
-        items.push(item);
-        check_is_no_total(&row, &items)?;
-        points.check(row.line, amount)
+        // A split before the amount changes the total.
+        row.check_unshifted(
+            row.columns().skip_while(|it| *it != "amount"),
+            &["from", "to", "bic"],
+        )?;
+        let item = payment(&row, directory, terms, &mut ids);
+        items.push(item.map_err(|why| FileError::at(row.line, why))?);
+        open_row = may_name_other_accounts(&row).then_some(row.line);
+        points.check(row.line, row.text("amount").unwrap_or_default())
     })?;
-    // A total shows that each amount was read whole.
-    if terms.total.is_none() {
-        commas.finish(text)?;
-    }
-    // Many programs end a whole file without a line break, so that alone proves nothing.
-    if let Some(last) = items.last().filter(|_| is_cut && !text.ends_with(['\n', '\r'])) {
-        let why =
-            "the file seems to be cut short in this row: if it is whole, end it with a line break";
-        return Err(FileError::at(last.line, why));
+    if let Some(line) = open_row.filter(|_| ends_within_a_row(text)) {
+        return Err(cut_short(line));
     }
     Ok(PaymentFile {
         format: "csv".into(),
-        message_id: terms.message_id.clone(),
+        message_id: terms.message_id.clone().filter(|it| !it.is_empty()),
         new_name: None,
         due: None,
         created: terms.created,
-        created_by: None,
         is_late: false,
+        lacks_total: terms.total.is_none(),
         items,
-        series: ids.series,
-        ibans: directory.customers(),
     })
 }
 
-/// Refuses a row that sums up those above it. It is the last of `items`.
-fn check_is_no_total(row: &Row<'_>, items: &[Item]) -> Result<(), FileError> {
-    let (above, own) = items.split_at(items.len() - 1);
-    let mut labels = ["id", "name"].into_iter().filter_map(|column| row.text(column));
-    if labels.any(|it| it.eq_ignore_ascii_case("total")) && Item::totals(above) == Item::totals(own)
-    {
-        return Err(FileError::at(
-            row.line,
-            "this is the total of the rows above it: remove it, and give --total",
-        ));
-    }
-    Ok(())
+/// Whether the row, if it was cut short, could have been another payment of the same amount. An IBAN checks itself.
+fn may_name_other_accounts(row: &Row<'_>) -> bool {
+    let is_open = |column| match column {
+        "from" | "to" => !row.text(column).is_some_and(is_iban),
+        "bic" => row.text("bic").is_none() && !row.text("to").is_some_and(is_iban),
+        _ => false,
+    };
+    row.columns_from_last_cell().any(is_open)
 }
 
 /// An amount from its first digit to its last.
-pub(super) fn digits_of(amount: &str) -> &str {
+fn digits_of(amount: &str) -> &str {
     amount.trim_matches(|it: char| !it.is_ascii_digit())
 }
 
@@ -138,8 +111,12 @@ fn is_in_exponent_form(text: &str) -> bool {
         && text.replace(',', ".").parse::<f64>().is_ok()
 }
 
+fn is_iban(text: &str) -> bool {
+    text.starts_with(|it: char| it.is_ascii_alphabetic())
+}
+
 fn party<'a>(text: &'a str, bic: Option<&'a str>) -> Party<'a> {
-    let is_iban = text.starts_with(|it: char| it.is_ascii_alphabetic());
+    let is_iban = is_iban(text);
     Party { iban: is_iban.then_some(text), number: (!is_iban).then_some(text), bic, member: None }
 }
 
@@ -161,7 +138,9 @@ fn payment(
     let currency = match row.text("currency") {
         Some(code) => Currency::from_iso_4217(code)
             .ok_or_else(|| format!("`{code}` is not an ISO 4217 currency"))?,
-        None => terms.currency.unwrap_or(Currency::EUR),
+        None => terms.currency.or((!row.has_title).then_some(Currency::EUR)).ok_or(
+            "there is no `currency`, and the file's title may name one: add that column, or give --currency",
+        )?,
     };
     let written = row.text("amount").ok_or("there is no `amount`")?;
     let amount =
@@ -175,18 +154,10 @@ fn payment(
             "`{text}` is a number that a spreadsheet has rounded: restore its digits, and keep the column as text"
         ));
     }
-    let uses_directory = from.others.is_some() || to.others.is_some();
-    let (id, source) = match (row.text("id"), &terms.message_id) {
-        (Some(text), _) => match text.parse() {
-            Ok(id) => (id, IdSource::Unique),
-            Err(_) => (PaymentId::from_name(text), IdSource::Column(text.into())),
-        },
-        (None, Some(name)) if !name.is_empty() => ids.of_row(name, &from, &to, reference),
-        (None, _) => {
-            return Err("there is no `id`, so a second run could not be told from a new file. \
-                        Give each row an id, or name the file with --message-id, such as wages-2027-01"
-                .into());
-        }
+    let (id, source) = match row.text("id").map(|text| (text.parse(), text)) {
+        Some((Ok(id), _)) => (id, IdSource::Unique),
+        Some((Err(_), text)) => (PaymentId::from_name(text), IdSource::Column(text.into())),
+        None => ids.of_row(terms.message_id.as_deref().unwrap_or_default(), &from, &to, reference),
     };
     let [instruction, end_to_end] =
         ["id", "reference"].map(|column| row.text(column).map(String::from));
@@ -199,8 +170,6 @@ fn payment(
         origin: Origin {
             source,
             written: [&from.written, &to.written, reference].join("\0"),
-            uses_directory,
-            former_accounts: Some((from.account_in_id, to.account_in_id)),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             ..Origin::default()

@@ -1,10 +1,8 @@
 //! An id counts as new once its first use is past retention, so a file from before then might be paid twice.
 
-use std::collections::BTreeSet;
-
 use jiff::Timestamp;
 use kestrel_client::{Client, Error};
-use kestrel_types::Height;
+use kestrel_types::{Header, Height};
 
 use super::SendError;
 use crate::{FileError, PaymentFile};
@@ -42,7 +40,7 @@ pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<Height,
             "the file may date from {created:.0}, but the ledger recognises only payments since {retained:.0}, so \
              it could be paid twice. If your records show that it was not sent before then, give --late"
         ),
-        None if file.format != "csv" => {
+        None if !file.is_csv() => {
             "the message has no CreDtTm, so it could have been paid before the retained history"
                 .into()
         }
@@ -56,25 +54,6 @@ pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<Height,
 
 async fn below_floor(client: &Client) -> Result<Height, Error> {
     Ok(Height(client.feed_from_earliest().await?.cursor().height.0.saturating_sub(1)))
-}
-
-/// The last of some heights whose block is dated before `date`.
-pub(super) async fn last_before(
-    client: &Client,
-    heights: impl Iterator<Item = Height>,
-    date: Option<Timestamp>,
-) -> Result<Option<Height>, Error> {
-    let Some(date) = date else { return Ok(None) };
-    let heights = Vec::from_iter(BTreeSet::from_iter(heights));
-    let (mut low, mut high) = (0usize, heights.len());
-    while low < high {
-        let middle = low.midpoint(high);
-        match time_of(client, Some(heights[middle])).await? < date {
-            true => low = middle + 1,
-            false => high = middle,
-        }
-    }
-    Ok(heights[..low].last().copied())
 }
 
 /// Whether the ledger's date reaches `date` soon. A file's date rules out older history only if no run is dated before it.
@@ -91,7 +70,10 @@ fn ledger_time(time: Timestamp) -> kestrel_types::Timestamp {
 }
 
 /// The date of a block, or of the newest.
-async fn time_of(client: &Client, height: Option<Height>) -> Result<Timestamp, Error> {
-    let (header, _) = client.header(height).await?;
-    Ok(Timestamp::from_microsecond(header.time.0.cast_signed()).unwrap_or(Timestamp::MAX))
+pub(super) async fn time_of(client: &Client, height: Option<Height>) -> Result<Timestamp, Error> {
+    Ok(time(&client.header(height).await?.0))
+}
+
+pub(super) fn time(header: &Header) -> Timestamp {
+    Timestamp::from_microsecond(header.time.0.cast_signed()).unwrap_or(Timestamp::MAX)
 }

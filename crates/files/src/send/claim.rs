@@ -4,26 +4,21 @@
 //! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
-use jiff::civil::Date;
 use kestrel_client::Error;
-use kestrel_types::{AccountId, Amount, Height, Operation, PaymentId, Place, Seq, Transfer};
+use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
-use crate::{Action, Item, PaymentFile, ids::IdSource, spreadsheet};
+use crate::{Action, Item, PaymentFile, ids::IdSource};
 
 /// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
 const DIGEST_CHARS: usize = 16;
 const PAYER_CHARS: usize = 12;
-/// A new export may move a date by so many days. An equal payment a month later is the next one.
-const REDATED_DAYS_MAX: usize = 21;
 /// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
 pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
 /// What one version of a file holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Content {
-    /// Whether every row has an id that no edit changes.
-    pub(super) has_stable_ids: bool,
     pub(super) count: usize,
     /// The digest of the rows' parties, references and dates, as they are written.
     written: String,
@@ -33,10 +28,17 @@ pub(super) struct Content {
     payer: String,
 }
 
+/// A list of rows that has been claimed under a name.
+pub(super) struct Version {
+    pub(super) content: Content,
+    pub(super) claimed: Place,
+    /// Whether an earlier release may have paid further rows under the name, with no claim.
+    pub(super) is_open: bool,
+}
+
 impl Content {
     pub(super) fn of(items: &[Item]) -> Self {
         Self {
-            has_stable_ids: items.iter().all(|item| item.origin.source.is_stable()),
             count: items.len(),
             written: digest(items.iter().map(|item| &item.origin.written)),
             paid: digest(items.iter().map(id_and_amount)),
@@ -44,27 +46,9 @@ impl Content {
         }
     }
 
-    /// Whether `items` are safe to send after this version: they begin with it, or each has its own id anyway.
-    pub(super) fn allows(&self, items: &[Item]) -> bool {
-        let is_safe = |(at, item): (usize, &Item)| match &item.origin.source {
-            source if source.is_stable() => true,
-            // No plain id gains an accent when its file is saved, so such a row below the others is new.
-            IdSource::Column(id) => {
-                at >= self.count && id.contains(|it: char| it.is_alphabetic() && !it.is_ascii())
-            }
-            _ => false,
-        };
-        self.has_stable_ids && items.iter().enumerate().all(is_safe) || self.begins(items)
-    }
-
     /// Whether `items` begin with this version.
     pub(super) fn begins(&self, items: &[Item]) -> bool {
         items.get(..self.count).is_some_and(|first| Self::of(first) == *self)
-    }
-
-    /// Whether `items` begin with this version's rows, whatever their amounts and ids.
-    pub(super) fn has_rows_of(&self, items: &[Item]) -> bool {
-        items.get(..self.count).is_some_and(|first| Self::of(first).written == self.written)
     }
 
     /// Whether any of `items` has this version's first payer, so that they are no other customer's.
@@ -78,56 +62,38 @@ impl Content {
         claim(id, format!("renamed {}", digest([new_name])))
     }
 
-    /// Whether `other` needs no claim beside this one.
-    pub(super) fn covers(&self, other: &Self) -> bool {
-        self.has_stable_ids && other.has_stable_ids
-    }
-
     /// The claim that this is the content of `name` after so many earlier versions.
-    pub(super) fn claim(&self, name: &str, version: usize) -> Operation {
-        let Self { has_stable_ids, count, written, paid, payer } = self;
-        let kind = if *has_stable_ids { "list" } else { "file" };
+    pub(super) fn claim(&self, name: &str, version: usize, is_open: bool) -> Operation {
+        let Self { count, written, paid, payer } = self;
+        let kind = if is_open { "old" } else { "file" };
         claim(file_id(name, version), format!("{kind} {count} {written} {paid} {payer}"))
     }
+}
 
-    fn parse(claim: &Operation) -> Option<Self> {
-        let words = Vec::from_iter(claim.transfers().first()?.reference.as_deref()?.split(' '));
-        let [kind, count, written, paid, payer] = words[..] else { return None };
-        Some(Self {
-            has_stable_ids: kind == "list",
-            count: count.parse().ok()?,
-            written: written.into(),
-            paid: paid.into(),
-            payer: payer.into(),
-        })
+impl Version {
+    fn parse(claim: &Operation, claimed: Place) -> Option<Self> {
+        let [kind, count, written, paid, payer] = words(claim)?;
+        let (written, paid, payer) = (written.into(), paid.into(), payer.into());
+        let content = Content { count: count.parse().ok()?, written, paid, payer };
+        // Release 0.3.0 wrote `list` for CSV with ids, and claimed no later version of that.
+        Some(Self { content, claimed, is_open: kind != "file" })
     }
 }
 
 impl Run<'_> {
     /// The versions that have been claimed for a name, from the first on.
-    pub(super) async fn claims(&self, name: &str) -> Result<Vec<(Content, Place)>, Error> {
+    pub(super) async fn versions(&self, name: &str) -> Result<Vec<Version>, Error> {
         let mut claims = Vec::new();
         while let Some(found) = self.find(file_id(name, claims.len())).await? {
-            let content = Content::parse(&found.operation).ok_or(Error::Conflict)?;
-            claims.push((content, found.decision.place));
+            claims.push(
+                Version::parse(&found.operation, found.decision.place).ok_or(Error::Conflict)?,
+            );
         }
         // A second version without the first shows that the file is older than the retained history.
         if claims.is_empty() && self.since.0 > 0 && self.find(file_id(name, 1)).await?.is_some() {
             return Err(Error::TooOld);
         }
         Ok(claims)
-    }
-
-    /// The place of the [end](of_end) of the version that was `claimed` at this one.
-    pub(super) async fn end_of(&self, claimed: Place) -> Result<Option<Place>, Error> {
-        let end = self.find(end_id(&self.name().unwrap_or_default(), claimed.height)).await?;
-        Ok(end.map(|it| it.decision.place))
-    }
-
-    /// Whether the ledger has a claim that several messages have the file's `MsgId`.
-    pub(super) async fn is_name_shared(&self) -> Result<bool, Error> {
-        let Some(name) = &self.file.message_id else { return Ok(false) };
-        Ok(self.find(sharing_id(name)).await?.is_some())
     }
 }
 
@@ -150,35 +116,16 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {written}"))
 }
 
-/// Whether `made` is the claim of this `TxId`, with its present date or with one shortly before.
-pub(super) fn is_of_transaction(made: &Operation, mut item: Item) -> bool {
-    let mut parts = Vec::from_iter(item.origin.written.split('\0').map(String::from));
-    for _ in 0..=REDATED_DAYS_MAX {
-        if made.transfers() == of_transaction(&item).transfers() {
-            return true;
-        }
-        let Some(date) = parts.get_mut(3) else { break };
-        let Ok(earlier) = date.parse().and_then(Date::yesterday) else { break };
-        *date = earlier.to_string();
-        item.origin.written = parts.join("\0");
-    }
-    false
+/// The claim that uses up the `TxId` beside a UETR, so that it is paid neither alone nor beside another.
+pub(super) fn of_uetr(item: &Item) -> Option<Operation> {
+    Some(claim(item.origin.id_without_uetr?, format!("uetr {}", item.id)))
 }
 
-/// What a row keeps if a conversion or a spreadsheet gives it another id. It is `None` if neither could.
+/// The name under which release 0.3.0 claimed the ids of a message's rows that are like this one.
 pub(super) fn likeness(file: &PaymentFile, item: &Item) -> Option<String> {
     let Item { action, origin, names, .. } = item;
     let first = |parts| digest(origin.written.split('\0').take(parts));
-    if let IdSource::Column(text) = &origin.source {
-        return Some(format!(
-            "spelling\0{}\0{}\0{}",
-            spreadsheet::outline(text)?,
-            first(2),
-            amount(item)
-        ));
-    }
-    let message_id = file.message_id.as_ref().filter(|_| file.format != "csv")?;
-    // A new export may change the date and the text, which is the reference of a payment with no EndToEndId.
+    let message_id = file.message_id.as_ref().filter(|_| !file.is_csv())?;
     let row = match action {
         Action::Pay { .. } if names.end_to_end.as_ref().is_some_and(|it| it != "NOTPROVIDED") => {
             first(3)
@@ -198,54 +145,14 @@ pub(super) fn slot_id(likeness: &str, slot: usize) -> PaymentId {
     }
 }
 
-/// The claim that one of the rows with this likeness has the id of `item`.
-pub(super) fn of_id(likeness: &str, slot: usize, item: &Item) -> Operation {
-    let ClaimedId { kind, id, text } = ClaimedId::of(item);
-    claim(slot_id(likeness, slot), format!("ids {kind} {id} {text}"))
+/// The id that such a claim holds.
+pub(super) fn sampled_id(claim: &Operation) -> Option<PaymentId> {
+    let ["ids", _, id, _] = words(claim)? else { return None };
+    id.parse().ok()
 }
 
-/// What such a claim holds.
-pub(super) struct ClaimedId {
-    /// Where the id comes from.
-    pub(super) kind: String,
-    pub(super) id: PaymentId,
-    /// The digest of the row's remittance text.
-    pub(super) text: String,
-}
-
-impl ClaimedId {
-    pub(super) fn of(Item { id, origin, .. }: &Item) -> Self {
-        let kind = match origin.source {
-            IdSource::Unique | IdSource::Column(_) => "own",
-            IdSource::Transaction => "TxId",
-            IdSource::Payment { .. } | IdSource::Return => "made",
-        };
-        Self { kind: kind.into(), id: *id, text: digest(origin.written.split('\0').skip(4)) }
-    }
-
-    pub(super) fn parse(claim: &Operation) -> Option<Self> {
-        let words = Vec::from_iter(claim.transfers().first()?.reference.as_deref()?.split(' '));
-        let ["ids", kind, id, text] = words[..] else { return None };
-        Some(Self { kind: kind.into(), id: id.parse().ok()?, text: text.into() })
-    }
-}
-
-/// The claim that several messages have this `MsgId`.
-pub(super) fn of_sharing(message_id: &str) -> Operation {
-    claim(sharing_id(message_id), "shared".into())
-}
-
-/// The claim that no row is under way any more of the version of `name` that was `claimed` at this height.
-pub(super) fn of_end(name: &str, claimed: Height) -> Operation {
-    claim(end_id(name, claimed), "ended".into())
-}
-
-fn end_id(name: &str, claimed: Height) -> PaymentId {
-    PaymentId::from_name(&format!("ended\0{name}\0{}", claimed.0))
-}
-
-fn sharing_id(message_id: &str) -> PaymentId {
-    PaymentId::from_name(&format!("shared\0{message_id}"))
+fn words<const N: usize>(claim: &Operation) -> Option<[&str; N]> {
+    Vec::from_iter(claim.transfers().first()?.reference.as_deref()?.split(' ')).try_into().ok()
 }
 
 /// The client and sequence number that a late run of a file uses up. Unlike an id, the ledger keeps those for ever, so
@@ -309,7 +216,8 @@ mod tests {
         let wages =
             Content::of(&read(include_bytes!("../../../../docs/files/wages.csv"), Some("wages")));
         let offer = read(include_bytes!("../../../../docs/files/pacs.008.xml"), None);
-        assert_eq!(Content::parse(&wages.claim("wages", 0)).as_ref(), Some(&wages));
+        let place = Place { height: kestrel_types::Height(1), index: 0 };
+        assert_eq!(Version::parse(&wages.claim("wages", 0, false), place).unwrap().content, wages);
         let text = |claim: Operation| {
             format!(
                 "{} {}\n",
@@ -319,23 +227,21 @@ mod tests {
         };
         let mut by_name = offer[0].clone();
         by_name.origin.source = IdSource::Transaction;
-        let mut accented = offer[0].clone();
-        accented.origin.source = IdSource::Column("Müller-1".into());
+        let mut with_both = offer[0].clone();
+        with_both.origin.id_without_uetr = Some(PaymentId::from_name("transaction\x00000001"));
         let message = include_bytes!("../../../../docs/files/pacs.008.xml");
         let mut message = PaymentFile::read(message, &directory, &Terms::default()).unwrap();
         message.message_id = Some("1".into());
         let claims = [
-            wages.claim("wages", 0),
+            wages.claim("wages", 0, false),
             wages.renaming("1", "2"),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
-            of_id(&likeness(&message, &offer[0]).unwrap(), 0, &offer[0]),
-            of_sharing("1"),
-            of_id(&likeness(&message, &accented).unwrap(), 0, &accented),
-            of_end("wages", Height(7)),
+            of_uetr(&with_both).unwrap(),
         ];
         let (client, seq, _) = of_late_run("wages");
-        let all = format!("{}{client} {seq}\n", claims.map(text).concat());
+        let sampled = slot_id(&likeness(&message, &offer[0]).unwrap(), 0);
+        let all = format!("{}{sampled}\n{client} {seq}\n", claims.map(text).concat());
         assert!(all == include_str!("../../tests/claims.txt"), "the claims are now:\n{all}");
     }
 }

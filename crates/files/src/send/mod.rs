@@ -4,9 +4,8 @@ mod admit;
 mod age;
 mod bind;
 mod claim;
-mod earlier;
 mod history;
-mod id_claims;
+mod old;
 mod operation;
 mod recorded;
 mod status;
@@ -19,12 +18,12 @@ use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::{EventKind, Height, OfferEnd, Operation, Refusal, TimelineId};
 
-use self::{admit::Admission, bind::Sendable};
+use self::{admit::Admission, bind::Binding, recorded::place_of_payment};
 pub use self::{
     claim::LATE_CLIENT,
     status::{Doubt, Status},
 };
-use crate::{Action, FileError, Item, PaymentFile, ids::IdSource};
+use crate::{Action, FileError, Item, PaymentFile};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
@@ -59,8 +58,6 @@ struct Run<'a> {
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
     since: Height,
-    /// The newest height when this run began.
-    start: Height,
     progress: &'a dyn Fn(&'static str, usize),
 }
 
@@ -74,6 +71,11 @@ pub async fn send(
     file: &PaymentFile,
     progress: impl Fn(&'static str, usize),
 ) -> Result<Sent, SendError> {
+    if file.message_id.is_none() {
+        let why = "the file has no name, so a changed copy could not be told from a new file: give --message-id, \
+                   such as wages-2027-01, now and at every later run";
+        return Err(FileError::Whole(why.into()).into());
+    }
     let start: Height =
         client.member(client.identity().member, Freshness::Linearizable).await?.height;
     let timeline = client.timeline();
@@ -82,23 +84,17 @@ pub async fn send(
     client.learn_date().await?;
     let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
     let mut run =
-        Run { client, file, operations: Vec::new(), timeline, since, start, progress: &progress };
+        Run { client, file, operations: Vec::new(), timeline, since, progress: &progress };
     let offers = operation::open_offers(client);
     let operations = stream::iter(items).map(|(_, item)| operation::of(&run, &offers, item));
     run.operations = operations.buffered(READS_MAX).try_collect().await?;
-    let statuses = match run.admit().await {
-        Ok(Admission::Granted(rows)) => run.pay(rows).await,
-        Ok(Admission::Refused(statuses)) => Ok(statuses),
-        Err(error) => Err(error),
-    };
-    let mut statuses = match statuses {
-        Ok(statuses) => statuses,
-        Err(Error::TooOld) => {
-            let why = "its message id or a TxId may have been used before the retained history, so it could be \
-                       paid twice: check your records or the archive";
+    let mut statuses = match run.admit_and_pay().await {
+        Err(SendError::Client(Error::TooOld)) => {
+            let why = "its name or a TxId may have been used before the retained history, so it could be paid \
+                       twice: check your records or the archive, and give a new file a name and ids of its own";
             return Err(FileError::Whole(why.into()).into());
         }
-        Err(error) => return Err(error.into()),
+        statuses => statuses?,
     };
     // A withheld row may have the place of another payment, and a refused answer that of its offer's end.
     let own = file.items.iter().zip(&statuses).filter(|(item, status)| {
@@ -119,75 +115,66 @@ pub async fn send(
 }
 
 impl Run<'_> {
-    /// Sends these rows. The others have lost their claims.
-    async fn pay(&mut self, rows: Vec<Sendable>) -> Result<Vec<Status>, Error> {
-        let (items, progress) = (&self.file.items, self.progress);
-        let mut statuses = self.withhold_all_but(&rows).await?;
-        let operations = Vec::from_iter(rows.iter().map(|(at, _)| self.operations[*at].clone()));
-        let answers = self.submit_rest(&operations, |done| progress("answered", done)).await;
-        if answers.iter().all(|it| matches!(it, Ok(_) | Err(Error::Conflict))) {
-            // The answers stand without this claim, and the next run makes it.
-            self.claim_end().await.ok();
-        }
-
-        let mut conflicts = Vec::new();
-        for (&(at, _), answer) in rows.iter().zip(answers) {
-            statuses[at] = match answer {
-                Ok(decision) => Status::of(&items[at].action, decision),
-                Err(Error::Conflict) => {
-                    conflicts.push((at, items[at].id));
-                    Status::Conflict
-                }
-                Err(error) => Status::Unknown(error),
-            };
-        }
-        match self.find_all(conflicts.clone()).await {
-            Ok(found) => found.iter().for_each(|(at, it)| statuses[*at] = self.status_by(*at, it)),
-            Err(error) => {
-                conflicts.iter().for_each(|(at, _)| statuses[*at] = Status::Unknown(error.clone()))
+    async fn admit_and_pay(&mut self) -> Result<Vec<Status>, SendError> {
+        match self.admit().await? {
+            Admission::Granted(versions) => {
+                let bindings = self.claim_rows(&versions).await?;
+                Ok(self.pay(&bindings).await?)
+            }
+            Admission::Refused(doubt) => {
+                let found = self.find_rows().await?;
+                let status =
+                    |at| Status::Withheld(doubt, found.get(&at).and_then(place_of_payment));
+                Ok((0..self.file.items.len()).map(status).collect())
             }
         }
-        if let Err(error) = self.find_moved_rows(&mut statuses).await {
-            let conflicts = statuses.iter_mut().filter(|status| **status == Status::Conflict);
-            conflicts.for_each(|status| *status = Status::Unknown(error.clone()));
+    }
+
+    /// Sends the rows that have their claims. Once it has sent any, it returns no error.
+    async fn pay(&mut self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
+        let (items, progress) = (&self.file.items, self.progress);
+        let mut statuses = self.withhold(bindings).await?;
+        let rows = Vec::from_iter((0..items.len()).filter(|at| bindings[*at].is_ok()));
+        let operations = Vec::from_iter(rows.iter().map(|at| self.operations[*at].clone()));
+        let answers = self.submit_rest(&operations, |done| progress("answered", done)).await;
+
+        let mut conflicts = Vec::new();
+        for (&at, answer) in rows.iter().zip(answers) {
+            match answer {
+                Ok(decision) => statuses[at] = Status::of(&items[at].action, decision),
+                Err(Error::Conflict) => conflicts.push(at),
+                Err(error) => statuses[at] = Status::Unknown(error),
+            }
         }
-        let unclaimed = rows.into_iter().filter_map(|(at, claimed)| match &statuses[at] {
-            Status::Withheld(..) => None,
-            status => status.place().filter(|it| Some(*it) < claimed).map(|it| (at, it)),
-        });
-        // Another customer's equal row has the same id, so there a date without an offset must not hide the doubt.
-        let (pooled, others): (Vec<_>, Vec<_>) = unclaimed.partition(|(at, _)| {
-            items[*at].origin.is_payer_pooled && items[*at].origin.source.is_made()
-        });
-        // What was recorded before both its claim and the file's date may be the row of another file.
-        for (rows, date) in [(pooled, self.file.created_by), (others, self.file.created)] {
-            let heights = rows.iter().map(|(_, place)| place.height);
-            let last_older = age::last_before(self.client, heights, date).await;
-            for (at, place) in rows {
-                match &last_older {
-                    Ok(last) if Some(place.height) > *last => {}
-                    Ok(_) => statuses[at] = Status::Withheld(Doubt::EarlierFile, Some(place)),
-                    Err(error) => statuses[at] = Status::Unknown(error.clone()),
-                }
+        match self.find_all(self.ids_of(conflicts.iter().copied())).await {
+            Ok(found) => found.iter().for_each(|(at, it)| statuses[*at] = self.status_by(*at, it)),
+            Err(error) => {
+                conflicts.iter().for_each(|at| statuses[*at] = Status::Unknown(error.clone()))
+            }
+        }
+        for (status, binding) in statuses.iter_mut().zip(bindings) {
+            if let (Some(place), Ok(Some(claimed))) = (status.place(), binding)
+                && place < *claimed
+                && !matches!(status, Status::Withheld(..))
+            {
+                *status = Status::Withheld(Doubt::EarlierFile, Some(place));
             }
         }
         Ok(statuses)
     }
 
-    /// A status for each row. Those that are not `sendable` have the place of what their id has paid.
-    async fn withhold_all_but(&self, sendable: &[Sendable]) -> Result<Vec<Status>, Error> {
-        let items = &self.file.items;
-        let withheld = |at: usize, place| match items[at].origin.source {
-            IdSource::Transaction => Status::Withheld(Doubt::UsedTransactionId, place),
-            _ => Status::Withheld(Doubt::OtherCustomer, place),
+    /// Each row as a conflict. One that has lost a claim has the place of what its id or its `TxId` has paid.
+    async fn withhold(&self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
+        let lost = (0..bindings.len()).filter(|at| bindings[*at].is_err());
+        let bare =
+            lost.clone().filter_map(|at| Some((at, self.file.items[at].origin.id_without_uetr?)));
+        let mut found = self.find_many(bare.collect(), true).await?;
+        found.extend(self.find_many(self.ids_of(lost), true).await?);
+        let status = |(at, binding): (usize, &Binding)| {
+            let doubt = binding.err().unwrap_or(Doubt::UsedId);
+            Status::Withheld(doubt, found.get(&at).and_then(place_of_payment))
         };
-        let mut statuses = Vec::from_iter((0..items.len()).map(|at| withheld(at, None)));
-        let sendable: HashSet<_> = sendable.iter().map(|(at, _)| *at).collect();
-        let others = (0..items.len()).filter(|at| !sendable.contains(at));
-        for (at, recorded) in self.find_many(self.ids_of(others), &[], true).await? {
-            statuses[at] = withheld(at, Some(recorded.decision.place));
-        }
-        Ok(statuses)
+        Ok(bindings.iter().enumerate().map(status).collect())
     }
 }
 

@@ -67,7 +67,7 @@ async fn resolve(
             let mut received =
                 Box::pin(find_payment(run.client, of.payment_id, payer, currency, original)).await;
             if origin.is_original_vague && run.since.0 > 0 && received.is_ok() {
-                let why = "another bank may have used that TxId before the retained history: give --payer";
+                let why = "another bank may have used that TxId before the retained history: give OrgnlUETR or --payer";
                 received = Err(Error::Invalid(why.into()));
             }
             // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
@@ -108,8 +108,8 @@ async fn find_payment(
 /// The part of a payment that the return with this id has given back since the file was made.
 async fn returned_by(run: &Run<'_>, id: PaymentId) -> Result<Option<Received>, Error> {
     let Some(recorded) = run.find(id).await? else { return Ok(None) };
-    let height = [recorded.decision.place.height].into_iter();
-    let is_older = age::last_before(run.client, height, run.file.created).await?.is_some();
+    let returned = age::time_of(run.client, Some(recorded.decision.place.height)).await?;
+    let is_older = Some(returned) < run.file.created;
     Ok(recorded.operation.as_return().filter(|_| !is_older).map(|it| Received {
         payer: it.payer,
         id: it.of.payment_id,

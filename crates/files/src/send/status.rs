@@ -19,9 +19,7 @@ pub enum Status {
     Refused(Place, Refusal),
     /// It is an offer that its payee rejected.
     Rejected(Place, Reason),
-    /// Its id was used for a different payment.
-    Conflict,
-    /// This run did not pay it, and an earlier one may have. The place is that of a payment which may be this one.
+    /// This run did not pay it, and an earlier one may have. The place is that of what its id has paid.
     Withheld(Doubt, Option<Place>),
     /// It may have settled, or may yet. Send the file again.
     Unknown(Error),
@@ -30,56 +28,37 @@ pub enum Status {
 /// Why a run neither pays a transaction nor can say that it was paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {
-    /// The file's message id was used for other rows.
+    /// The file's name was used for other rows.
     ChangedFile,
-    /// The file has changed, and rows of its first version may still be under way.
-    UnfinishedRun,
-    /// The file was sent with other ids.
-    OtherIdForm,
     /// The message's id was used for another payer's rows.
     SharedName,
-    /// A row of the file was recorded under another id than it has now.
-    OtherId,
-    /// Its id was used for a different payment, and an equal one has another id.
-    MovedRow,
-    /// Its id has paid its parties and amount with another reference.
-    OtherReference,
-    /// It was recorded with other accounts, or as an offer in place of a transfer or the reverse.
-    OtherTerms,
-    /// Its `TxId` or `RtrId` was used with other parties or another date.
+    /// The message was given a new name, although no other payer has used its id, or it has had another.
+    WrongName,
+    /// A release that claimed no name may have sent the file, and the ledger does not show every row as its own.
+    OldFile,
+    /// Its id was used for a payment that differs.
+    UsedId,
+    /// Its `TxId` or `RtrId` was used for a transaction that differs.
     UsedTransactionId,
     /// Its id has also been sent for other customers behind the same accounts.
     OtherCustomer,
-    /// Two messages have one `MsgId`, and a row's id has been used by one of them.
-    SharedId,
-    /// An equal payment was recorded under its id, perhaps before the file was made.
+    /// An equal payment was recorded under its id before this row claimed it.
     EarlierFile,
-    /// The message was given a new name, although no other payer has used its id, or it has had another.
-    WrongName,
 }
 
 impl Doubt {
     fn explanation(self) -> &'static str {
         match self {
-            Self::ChangedFile => "Its file differs from one that was sent under this message id.",
-            Self::UnfinishedRun => "Its file has changed since a run that has not finished.",
-            Self::OtherIdForm => "Its file was sent before with other ids.",
+            Self::ChangedFile => "Its file differs from one that was sent under this name.",
             Self::SharedName => "Its message id was used for a file with another payer.",
-            Self::OtherId => "A row of its file was sent before under another id.",
-            Self::MovedRow => {
-                "Its id was used for a different payment, and an equal one has another id."
-            }
-            Self::OtherReference => "It was sent before with another reference.",
-            Self::OtherTerms => "It was sent before with other accounts or options.",
+            Self::WrongName => "Its message needs no new name, or has had another.",
+            Self::OldFile => "An earlier release may have sent its file.",
+            Self::UsedId => "Its id was used with another amount, reference, account or option.",
             Self::UsedTransactionId => {
-                "Its TxId or RtrId was used with other parties, another date or another text."
+                "Its TxId or RtrId was used with other parties, date, text or UETR."
             }
             Self::OtherCustomer => "Its id has also been sent with another party at the same bank.",
-            Self::SharedId => "A message with this MsgId has used the id of one of its rows.",
-            Self::EarlierFile => {
-                "Its id was used for an equal payment, perhaps before this file was made."
-            }
-            Self::WrongName => "Its message needs no new name, or has had another.",
+            Self::EarlierFile => "Its id was used for an equal payment, perhaps of another file.",
         }
     }
 
@@ -87,39 +66,25 @@ impl Doubt {
     pub fn advice(self) -> &'static str {
         match self {
             Self::ChangedFile => {
-                "This run sent no row. Send the file as it was, with the directory that it had and any new rows at its \
-                 end."
-            }
-            Self::UnfinishedRun => {
-                "This run sent no row. Send the file as it was first. Or, if every row has kept its id, send this one \
-                 under a new --message-id."
-            }
-            Self::OtherIdForm => {
-                "This run sent no row. Saving or converting the file has changed its ids. Send it with the ids that \
-                 it had. A new message needs a new MsgId."
+                "This run sent no row, and cannot tell which are unpaid. Send the file as it was, with the directory \
+                 that it had and any new rows at its end. Once that run has finished, put only the rows that it did \
+                 not pay in a file with a new name."
             }
             Self::SharedName => {
                 "This run sent no row. If two customers have chosen the same MsgId, name this message with \
                  --message-id, now and at every later run. If it is a corrected copy, that would pay it again."
             }
-            Self::OtherId => {
-                "This run sent no row. A row, the directory or the encoding has changed since the file was sent, or \
-                 another file had its message id. --report gives the place of each payment that was found. Check \
-                 those in your statement, and put only the rows that it shows to be unpaid in a new file."
-            }
-            Self::OtherTerms => {
-                "The directory or --settle has changed since. --report gives the place of each payment."
-            }
-            Self::MovedRow
-            | Self::OtherReference
-            | Self::UsedTransactionId
-            | Self::OtherCustomer
-            | Self::SharedId
-            | Self::EarlierFile => {
-                "Check your records. Send only the payments that they show to be new, under ids that were never used."
-            }
             Self::WrongName => {
                 "This run sent no row. Give the --message-id of its first run, or none."
+            }
+            Self::OldFile => {
+                "This run sent no row. If the file was never sent, or neither it nor the directory has changed since, \
+                 give --late, which pays the rest under the same ids. If it has been edited or saved again, that could \
+                 pay a row twice: check your statement, and put only the unpaid rows in a new file."
+            }
+            Self::UsedId | Self::UsedTransactionId | Self::OtherCustomer | Self::EarlierFile => {
+                "--report gives the place of what each id has paid. Check your records, and put only the payments \
+                 that they show to be new in a file with a new name and new ids."
             }
         }
     }
@@ -142,7 +107,7 @@ impl Status {
             Self::Offered(_) => "offered",
             Self::Refused(..) => "refused",
             Self::Rejected(..) => "rejected",
-            Self::Conflict | Self::Withheld(..) => "conflict",
+            Self::Withheld(..) => "conflict",
             Self::Unknown(_) => "unknown",
         }
     }
@@ -155,7 +120,7 @@ impl Status {
             | Self::Refused(place, _)
             | Self::Rejected(place, _) => Some(place),
             Self::Withheld(_, place) => place,
-            Self::Conflict | Self::Unknown(_) => None,
+            Self::Unknown(_) => None,
         }
     }
 
@@ -170,10 +135,6 @@ impl Status {
                 (why.iso20022().unwrap_or("NARR").into(), why.explanation().into())
             }
             Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
-            Self::Conflict => (
-                "AM05".into(),
-                "Its id was used for a different payment. It may have been paid before.".into(),
-            ),
             Self::Withheld(doubt, _) => {
                 ("AM05".into(), format!("{} It may have been paid before.", doubt.explanation()))
             }

@@ -38,7 +38,7 @@ impl Run<'_> {
         }
         let ids = operations.iter().enumerate().filter_map(|(at, it)| Some((at, it.payment_id()?)));
         // A repeat stands in for a search that fails.
-        let mut found = self.find_many(ids.collect(), &[], false).await.unwrap_or_default();
+        let mut found = self.find_many(ids.collect(), false).await.unwrap_or_default();
         found.retain(|at, it| {
             it.operation == operations[*at] && self.client.timeline() == self.timeline
         });

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use kestrel_api::inert_cell;
 use kestrel_types::{Place, Refusal};
 
-use super::xml::{ID_CHARS_MAX, Xml, printable, transaction_id, uetr};
+use super::xml::{ID_CHARS_MAX, Xml, printable, uetr, unhyphenated};
 use crate::{Item, PaymentFile, Status};
 
 const EXPLANATION_CHARS_MAX: usize = 105;
@@ -48,10 +48,8 @@ fn transaction(
 ) -> Result<()> {
     xml.identifier("OrgnlInstrId", names.instruction.as_deref())?;
     xml.identifier("OrgnlEndToEndId", names.end_to_end.as_deref())?;
-    let uetr = uetr(*id);
-    let made = uetr.is_none().then(|| transaction_id(*id));
-    xml.identifier("OrgnlTxId", names.transaction.as_deref().or(made.as_deref()))?;
-    xml.optional("OrgnlUETR", uetr)?;
+    xml.identifier("OrgnlTxId", names.transaction.as_deref())?;
+    xml.optional("OrgnlUETR", uetr(*id))?;
     xml.text(&["TxSts"], iso_status(status))?;
     if let Some((code, explanation)) = status.reason() {
         xml.within(&["StsRsnInf"], |xml| {
@@ -59,6 +57,7 @@ fn transaction(
             xml.text(&["AddtlInf"], &shortened(&explanation, EXPLANATION_CHARS_MAX))
         })?;
     }
+    xml.text(&["AcctSvcrRef"], &unhyphenated(*id))?;
     xml.optional("ClrSysRef", status.place().map(place))
 }
 
@@ -67,7 +66,7 @@ fn iso_status(status: &Status) -> &'static str {
         // An answer is reported by how its offer has ended.
         Status::Settled(_) | Status::Refused(_, Refusal::OfferAccepted) => "ACSC",
         Status::Offered(_) | Status::Withheld(..) | Status::Unknown(_) => "PDNG",
-        Status::Refused(..) | Status::Rejected(..) | Status::Conflict => "RJCT",
+        Status::Refused(..) | Status::Rejected(..) => "RJCT",
     }
 }
 

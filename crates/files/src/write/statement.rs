@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use kestrel_client::{Client, Entry, Freshness, Period, Statement};
 use kestrel_types::{AccountId, BusinessDate, Currency, Day};
 
-use super::xml::{Xml, printable, transaction_id, uetr};
+use super::xml::{Xml, printable, uetr, unhyphenated};
 use crate::Directory;
 
 const DAY_US: u64 = 24 * 60 * 60 * 1_000_000;
@@ -154,8 +154,14 @@ fn details(
     xml.within(&["Refs"], |xml| {
         xml.identifier("EndToEndId", entry.reference.as_deref())?;
         xml.optional("UETR", entry.payment_id.and_then(uetr))?;
-        xml.optional("TxId", entry.payment_id.map(transaction_id))?;
-        xml.text(&["ClrSysRef"], &format!("{}:{}", entry.place.height, entry.place.index))
+        xml.text(&["ClrSysRef"], &format!("{}:{}", entry.place.height, entry.place.index))?;
+        // The ledger does not know a payment's TxId, but only the id that was made from it.
+        entry.payment_id.map_or(Ok(()), |id| {
+            xml.within(&["Prtry"], |xml| {
+                xml.text(&["Tp"], "PaymentId")?;
+                xml.text(&["Ref"], &unhyphenated(id))
+            })
+        })
     })?;
     xml.signed_amount(entry.change.0, currency)?;
     if let Some(other) = entry.counterparty {

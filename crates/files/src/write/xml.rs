@@ -86,7 +86,7 @@ pub(super) fn uetr(id: PaymentId) -> Option<String> {
     (PaymentId::from_random(id.0) == id).then(|| id.to_string())
 }
 
-/// The id without its hyphens, which fits the field of a transaction's id.
-pub(super) fn transaction_id(id: PaymentId) -> String {
+/// The id without its hyphens, which fits the field of a reference.
+pub(super) fn unhyphenated(id: PaymentId) -> String {
     id.to_string().replace('-', "")
 }
