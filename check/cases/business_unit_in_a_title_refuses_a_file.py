@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """Sound files that 0.2.0 reads are refused: a title that names a business unit is taken to name a currency or a scale,
 and a reference such as 123.45/AB after a whole amount for a split amount.
 
@@ -17,6 +17,5 @@ titles = [
 ]
 files = [f"{title}\n{table.format('Rent')}" for title in (["Branch: Thousand Oaks"] if CONTROL else titles)]
 files.append(table.format("AB/123.45" if CONTROL else "123.45/AB"))
-verdict(
-    *(office.send("file", it, 1, f"--message-id f{n}")[0] != 0 and f"{it!r} is refused" for n, it in enumerate(files))
-)
+codes = [office.send(f"{n}.csv", it, 1, "--currency EUR --total 50.00")[0] for n, it in enumerate(files)]
+verdict((any(codes) or office.gained(201) != 5_000 * len(files)) and f"sound files exit with {codes}")

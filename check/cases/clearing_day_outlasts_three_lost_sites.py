@@ -18,7 +18,7 @@ from pathlib import Path
 
 from cluster import PATIENCE_S, Cluster
 
-ROWS, OPENING = 20_000, 100_000_000
+ROWS, TOTAL, OPENING = 20_000, "200.00", 100_000_000
 PATIENT = f"--deadline-ms {PATIENCE_S * 1_000}"
 cluster = Cluster(signed=True).found()
 os.chdir(cluster.home)
@@ -53,10 +53,10 @@ keep_receipt(run(f"transfer --from 101 --to 201 --amount 1000 --id {payment} {PA
 order(funding)
 for seconds in 0.15, 0.25, 0.35, 0.5:
     with suppress(subprocess.TimeoutExpired):
-        cluster.cli("file", "send", "wages.csv", "--message-id", "a", member=1, seconds=seconds)
+        cluster.cli("file", "send", "wages.csv", "--message-id", "a", "--total", TOTAL, member=1, seconds=seconds)
 
 with ThreadPoolExecutor(6) as pool:
-    sending = pool.submit(run, f"file send wages.csv --message-id b {PATIENT}", 1)
+    sending = pool.submit(run, f"file send wages.csv --message-id b --total {TOTAL} {PATIENT}", 1)
     time.sleep(0.2)
     cluster.stop(0, 1, 2)
     sending.result()
@@ -68,7 +68,7 @@ with ThreadPoolExecutor(6) as pool:
         shutil.move(f"{i}.key", cluster.dir / f"replica-{i}/signing.key")
     cluster.start(*keys)
     assert cluster.ready(*keys)
-    sending = pool.submit(run, f"file send wages.csv --message-id c {PATIENT}", 1)
+    sending = pool.submit(run, f"file send wages.csv --message-id c --total {TOTAL} {PATIENT}", 1)
     closing = pool.submit(run, f"day close 2020-01-01 {PATIENT}")
     order(change := f"roster change --promote 7,8,9 --drop 0,1,2 --timeout {PATIENCE_S}")
     run(change)
@@ -76,7 +76,7 @@ with ThreadPoolExecutor(6) as pool:
     closing.result()
     cluster.stop(3, 4, 5)
     for name in "abc":
-        run(f"file send wages.csv --message-id {name} --profile founding.toml {PATIENT}", 1)
+        run(f"file send wages.csv --message-id {name} --total {TOTAL} --profile founding.toml {PATIENT}", 1)
     giving_back = f"return {payment} --amount 300 --reason FOCR {PATIENT}".split()
     assert sorted(pool.map(lambda _: cluster.cli(*giving_back, member=2)[0], range(6))) == [0, 0, 0, 3, 3, 3]
 

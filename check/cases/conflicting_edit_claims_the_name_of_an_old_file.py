@@ -11,7 +11,7 @@ from pathlib import Path
 
 from files_kit import CONTROL, Office, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 
 
 def table(*rows: str) -> str:

@@ -6,7 +6,7 @@ Promised (P188): a file that is sent again pays nothing twice. 0.2.0 makes no cl
 
 from files_kit import CONTROL, Office, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 table, options = "from,to,amount,reference\n101,201,1.00,Wages\n", "--message-id wages"
 if CONTROL:
     office.sent("file", table, 1, options)

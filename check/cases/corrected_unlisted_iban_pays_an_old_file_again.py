@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """Release 0.2.0 pays a file without ids. Its IBAN, which the directory does not list, is then corrected.
 
 What happens: the row has another id, and the bank is paid twice. With --control this build sends both.
@@ -6,7 +6,7 @@ What happens: the row has another id, and the bank is paid twice. With --control
 
 from files_kit import CONTROL, Office, iban, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A")
 table, options = "from,to,bic,amount\n101,{},BETANL2A,1.00\n", "--message-id bills"
 if CONTROL:

@@ -12,5 +12,5 @@ from files_kit import CONTROL, Office, verdict
 office = Office(replicas=1).open()
 bills = [("712,50", "Rent"), ("700", "Invoice of 08.01." + ("2027" if CONTROL else "27")), ("87,50", "Water")]
 rows = "".join(f'"Example Mill";"{201 + n}";"{sum}";"{4711 + n}";"{text}";\n' for n, (sum, text) in enumerate(bills))
-code, said = office.send("file", f"name;to;amount;id;reference\n{rows}", 1, "--from 101 --total 1500")
+code, said = office.send("file", f"name;to;amount;id;reference\n{rows}", 1, "--from 101 --total 1500.00")
 verdict(code != 0 and f"a sound file is refused: {said}")

@@ -15,7 +15,8 @@ office, paid = Office(replicas=1, init=["--history-bytes-per-day", "500000"]).op
 while paid[-1] < ROWS and len(paid) <= RUNS:
     rows = (f"W{row},101,201,0.01\n" for row in range(paid[-1] if CONTROL else 0, ROWS))
     Path("wages.csv").write_text("id,from,to,amount\n" + "".join(rows))
-    office.attempt("file send wages.csv --deadline-ms 3000", 1)
+    left = ROWS - paid[-1] * CONTROL
+    office.attempt(f"file send wages.csv --message-id wages-{left} --total {left / 100:.2f} --deadline-ms 3000", 1)
     office.stop(0)
     office.start(0)
     assert office.ready(0)

@@ -10,6 +10,6 @@ from files_kit import CONTROL, Office, verdict
 
 office = Office(replicas=1).open()
 whole = "from,to,amount,id\n101,201,10.00,INV-1001\n101,202,20.00,INV-1002\n101,203,30.00,INV-1003\n"
-office.send("file", whole[: whole.index("101,203") - (0 if CONTROL else 3)], 1, "--message-id bills")
+office.send("file", whole[: whole.index("101,203") - (0 if CONTROL else 3)], 1, "--message-id bills --total 60.00")
 code, _ = office.send("file", whole, 1, "--message-id bills --count 3 --total 60.00")
-verdict((paid := office.gained(202)) > 2_000 and f"one row of 20.00 has paid {paid} cents, with exit code {code}")
+verdict((paid := office.gained(202)) != 2_000 and f"one row of 20.00 has paid {paid} cents, with exit code {code}")

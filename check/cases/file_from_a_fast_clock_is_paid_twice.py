@@ -17,7 +17,7 @@ desk = Desk(replicas=1).open()
 os.environ |= {"LD_PRELOAD": desk.library("skew"), "SKEW_S": "3600"}
 Path("wages.csv").write_text("from,to,amount\n101,201,0.07\n")
 created = f"{datetime.now(UTC) + timedelta(minutes=59):%Y-%m-%dT%H:%M:%SZ}"
-send = f"file send wages.csv --message-id a --created {created} {PATIENT}"
+send = f"file send wages.csv --message-id a --total 0.07 --created {created} {PATIENT}"
 code, said = desk.attempt(send, 1)
 if code == 0:
     desk.forget_history(desk.next_height())

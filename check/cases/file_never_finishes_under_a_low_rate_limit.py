@@ -18,7 +18,7 @@ time.sleep(2)
 Path("wages.csv").write_text("id,from,to,amount\n" + "".join(f"W{row},101,201,0.01\n" for row in range(ROWS)))
 deadline, runs, code, said = time.time() + 80, 0, 5, ""
 while code != 0 and time.time() < deadline and "--deadline-ms" not in said:
-    code, said = office.cli("file", "send", "wages.csv", member=1, seconds=150)
+    code, said = office.cli("file", "send", "wages.csv", "--message-id=wages", "--total=11.00", member=1, seconds=150)
     assert code in (0, 5), said
     runs += 1
     print(f"run {runs} exits with {code}: {office.gained(201)} rows are paid")

@@ -21,7 +21,7 @@ office = Office(replicas=1).open()
 line = Line(office)
 line.down_s[0] = 0.4
 Path("wages.csv").write_text("id,from,to,amount\nwage-1,101,201,5.00\n")
-words = "file send wages.csv --count 1 --report paid.csv"
+words = "file send wages.csv --message-id wages --total 5.00 --report paid.csv"
 if CONTROL:
     words = f"transfer --from 101 --to 201 --amount 500 --id {uuid.uuid4()}"
 command = [KESTREL, *f"{words} {PATIENT}".split(), "--profile", line.profile, "--key", office.key(1)]

@@ -31,15 +31,15 @@ ask(f"{offer} 301", 3)
 # A wrong currency comes before a lack of funds, and nothing is rounded.
 assert ask("transfer --from 301 --to 403 --amount 999999999 --currency USD", 3, exits=3)["refusal"] == "wrong_currency"
 run("account open 306 --owner 3 --currency ABC", exits=2)
-for amount in "0.001", '"1,000"':
+for amount, total in ("0.001", "1.00"), ('"1,000"', "2.00"), ('"1,000"', "1001.00"):
     Path("odd.csv").write_text(f"from,to,amount\n301,403,1.00\n301,403,{amount}\n")
-    run("file send odd.csv --message-id odd", 3, exits=1)
+    assert "line 3: the amount" in run(f"file send odd.csv --message-id odd --total {total}", 3, exits=1)
 assert gained(403) == 0
 
 # A row that is inserted far down among like ones pays nothing, and one below them pays once.
 for cents, exits in (range(1, 41), 0), ([*range(1, 30), 99, *range(30, 41)], 4), ([*range(1, 41), 99], 0):
     Path("like.csv").write_text("from,to,amount\n" + "".join(f"301,404,0.{it:02}\n" for it in cents))
-    run(f"file send like.csv --message-id like {PATIENT}", 3, exits)
+    run(f"file send like.csv --message-id like --total {sum(cents) / 100:.2f} {PATIENT}", 3, exits)
 assert gained(404) == sum(range(1, 41)) + 99
 
 # Each message between banks takes effect once, however often it is sent.

@@ -32,6 +32,6 @@ assert site.ready(0)
 
 wages = site.home / "wages.csv"
 wages.write_text("to,amount\n201,1.00\n")
-send = ["file", "send", wages, "--deadline-ms", 5000, "--message-id", "wages", "--from", 103]
+send = ["file", "send", wages, "--deadline-ms", 5000, "--message-id", "wages", "--from", 103, "--total=1.00"]
 wait_for(lambda: site.cli("balance", 103, member=1)[0] == 0, "the replica serves")
 verdict(all(site.cli(*send, member=1)[0] != 0 for _ in range(5)) and "a new file is not paid in five runs")

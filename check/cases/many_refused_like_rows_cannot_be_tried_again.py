@@ -1,4 +1,4 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """Of 41 like rows one is paid, and 40 with another text are refused for funds. Only those are sent again, with new ids.
 
 Promised (docs/files.md): a row may take another id if "that payment was refused". What happens: `is_retry` in

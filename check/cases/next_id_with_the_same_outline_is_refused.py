@@ -1,4 +1,4 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """Two equal payments to one payee have the ids `OUT-27` and `OCT-27`, in files with different message ids.
 
 Their references differ too. Promised (docs/files.md): an id is "any text that you never use for another payment". What

@@ -8,7 +8,7 @@ Promised (docs/files.md): "after a crash run the same command again, from any ma
 
 from files_kit import CONTROL, Office, credit, iban, pain_001, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A", f"1,102,{iban(102)},ALPHDEFF", f"1,103,{iban(103)},ALPHDEFF")
 rows = [credit("1.00", iban(8), "BETANL2A", f"INV-{nth}") for nth in range(3)]
 whole = pain_001("1", iban(103), "ALPHDEFF", rows[:2])

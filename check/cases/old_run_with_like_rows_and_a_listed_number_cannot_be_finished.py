@@ -9,7 +9,7 @@ that are unpaid".
 
 from files_kit import CONTROL, Office, credit, iban, pain_001, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A", f"1,102,{iban(102)},ALPHDEFF", f"1,103,{iban(103)},ALPHDEFF")
 payer = iban(102) if CONTROL else 102
 rows = [credit(amount, iban(to), "BETANL2A") for amount, to in [("1.00", 8), ("2.00", 8), ("5.00", 9)]]

@@ -16,5 +16,6 @@ rows = "".join(f"wage-{nth},{102 if CONTROL else 101},202,0.01,{nth:060}\n" for 
 office.sent("wages.csv", "id,from,to,amount,reference\n" + rows, 1)
 line = ThinLine(office, 128)
 Path("rent.csv").write_text("from,to,amount,reference\n101,201,700.00,Rent\n")
-is_paid = any(office.attempt(f"file send rent.csv --message-id rent --profile {line.profile}", 1)[0] == 0 for _ in "12")
+send = f"file send rent.csv --message-id rent --total 700.00 --profile {line.profile}"
+is_paid = any(office.attempt(send, 1)[0] == 0 for _ in "12")
 verdict(not is_paid and f"two runs have read {line.carried['down']} bytes, and one row is not paid")

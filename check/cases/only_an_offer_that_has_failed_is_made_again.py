@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """A pacs.008 is exported three times under its MsgId, each time with a new UETR. Its payee rejects the first offer,
 and accepts the second.
 

@@ -21,7 +21,8 @@ for member in range(1, 6):
     accounts = f"{member}01,{member}02", f"{member}02,{member}01"
     rows = [f"{accounts[nth % 2]},{2 if nth else 1}000000.00,row {nth},{new_id()}\n" for nth in range(200)]
     Path("sweep.csv").write_text("from,to,amount,reference,id\n" + "".join(rows))
-    code, said = site.attempt(f"file send sweep.csv --report {member}.csv {PATIENT}", member)
+    send = "file send sweep.csv --message-id sweep --total 399000000.00"
+    code, said = site.attempt(f"{send} --report {member}.csv {PATIENT}", member)
     assert code in (0, 3), said
     refused = sum(it["status"] == "refused" for it in csv.DictReader(Path(f"{member}.csv").read_text().splitlines()))
     if refused:

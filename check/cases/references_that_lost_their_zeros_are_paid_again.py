@@ -8,7 +8,7 @@ encoding or number of leading zeros, and sends no row if it finds one".
 
 from files_kit import CONTROL, Office, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 
 
 table = "from,to,amount,reference\n101,201,1.00,{}\n"

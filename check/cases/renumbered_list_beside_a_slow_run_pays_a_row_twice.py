@@ -18,7 +18,8 @@ rows = [f"101,201,{it}.00,{'x' * 60}" for it in range(1, 200)] + ["101,202,7.00,
 
 def send(name: str, rows: list[str]) -> str:
     Path(name).write_text("id,from,to,amount,reference\n" + "".join(f"R-{at},{it}\n" for at, it in enumerate(rows)))
-    return f"file send {name} --message-id january {PATIENT}"
+    total = sum(float(it.split(",")[2]) for it in rows)
+    return f"file send {name} --message-id january --total {total:.2f} {PATIENT}"
 
 
 def hold_rows(piece: bytes) -> None:

@@ -1,4 +1,4 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """Release 0.2.0 pays a CSV file without --message-id. A spreadsheet turns `JAN-27` into `Jan-27`, and this build sends
 the file again.
 
@@ -8,7 +8,7 @@ What happens: 0.2.0 claimed no spelling, so the row is paid again. With --contro
 
 from files_kit import CONTROL, Office, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 table = "id,from,to,amount\nJAN-27,101,201,1.00\n"
 office.send_by_previous(table)
 assert office.gained(201) == 100

@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """Banks 1 and 3 each pay bank 2 an equal amount under the TxId `T1`, and the payment of bank 1 passes retention. Bank 2
 then returns it with a pacs.004 that names only that TxId and amount.
 
@@ -27,4 +27,6 @@ if not CONTROL:
 original = tag("OrgnlTxId", "T1") + euros("OrgnlIntrBkSttlmAmt", "80.00")
 back = pacs_004("R", [original + euros("RtrdIntrBkSttlmAmt", "5.00")])
 code, _ = office.send("file", back.replace(parse(back).findtext(".//CreDtTm"), datetime.now(UTC).isoformat()), 2)
-verdict(office.gained(301) != -8_000 and f"the return of bank 1's payment is paid to bank 3, exit {code}")
+fault = office.gained(301) != -8_000 and f"the return of bank 1's payment is paid to bank 3, exit {code}"
+office.sent("file", back.replace(parse(back).findtext(".//CreDtTm"), datetime.now(UTC).isoformat()), 2, "--payer 3")
+verdict(fault, office.gained(301) != -7_500 and "a return that names its payer is not paid")

@@ -11,5 +11,5 @@ office = Office(replicas=1).open()
 end = "" if CONTROL else ","
 rows = f"from,to,amount,reference\n101,201,50,RF18539007547034{end}\n101,202,75,PO123{end}\n"
 titled = ("Wages" if CONTROL else "Date;09.01.2027;Page;1") + "\nfrom,to,amount\n101,201,50.00\n"
-ends = [office.send("file.csv", it, 1, f"--message-id f{nth}") for nth, it in enumerate([rows, titled])]
+ends = [office.send("a", rows, 1, "--total 125.00"), office.send("b", titled, 1, "--total 50.00 --currency EUR")]
 verdict(*(code != 0 and said for code, said in ends))

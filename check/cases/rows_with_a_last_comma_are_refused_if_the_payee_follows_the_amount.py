@@ -12,5 +12,5 @@ office = Office(replicas=1).open()
 form = "{1},{0},{2}" if CONTROL else "{0},{1},{2}"
 rows = "".join(form.format("700.00", 201 + n, 4711 + n) + ",\n" for n in range(3))
 text = form.format("amount", "to", "reference") + "\n" + rows
-code, said = office.send("file", text, 1, "--from 101 --message-id bills --total 2100")
+code, said = office.send("file", text, 1, "--from 101 --message-id bills --total 2100.00")
 verdict(code != 0 and f"a sound file is refused: {said}")

@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """Two customers choose one MsgId, and pay one payee the same amount. Release 0.2.0 sends the first message.
 
 What happens: the second is taken for a corrected copy, and is refused. With --control its MsgId is its own.
@@ -6,7 +6,7 @@ What happens: the second is taken for a corrected copy, and is refused. With --c
 
 from files_kit import CONTROL, Office, credit, iban, pain_001, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A")
 office.send_by_previous(pain_001("1", iban(8), "ALPHDEFF", [credit("5.00", 201, 2)]))
 second = pain_001("2" if CONTROL else "1", iban(9), "ALPHDEFF", [credit("5.00", 201, 2)])

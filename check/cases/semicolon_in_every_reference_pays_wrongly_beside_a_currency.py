@@ -3,12 +3,12 @@
 
 Promised (docs/files.md, N29): "a cell that the delimiter has split" refuses a file. What happens: `has_decimals`
 (crates/sheet/src/lib.rs) looks only at a cell's last bytes, so the check of f0487df6 misses an amount with its
-currency. Each row pays 2027.00, with exit code 0. The control leaves the sign out, and is refused.
+currency. Each row pays 2027.00, with exit code 0.
 """
 
-from files_kit import CONTROL, Office, verdict
+from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
-rows = "".join(f"{201 + n};Rent;2027;{700 + n},00{'' if CONTROL else ' €'};\n" for n in range(3))
-code, _ = office.send("file", f"to;reference;amount;name\n{rows}", 1, "--from 101 --message-id rents")
-verdict((paid := office.gained(201)) not in (0, 70_000) and f"a row of 700.00 paid {paid} cents, with exit code {code}")
+table = "to;reference;amount;name\n" + "".join(f"{201 + n};Rent;2027;{700 + n},00 €;\n" for n in range(3))
+means = {201: 70_000, 202: 70_100, 203: 70_200}
+verdict(office.misread(table, table.replace("Rent;2027", '"Rent;2027"'), means, "--from 101"))

@@ -27,7 +27,7 @@ def race(nth: int) -> None:
 
     def send(id: str) -> str:
         Path(id).write_text(f"id,from,to,amount,reference\nA{nth},101,201,1.00,Fee\n{id}{nth},101,202,7.00,R-{nth}\n")
-        return f"file send {id} --message-id bills-{nth} {PATIENT}"
+        return f"file send {id} --message-id bills-{nth} --total 8.00 {PATIENT}"
 
     if IS_CONTROL:
         site.run(send("B"), 1)

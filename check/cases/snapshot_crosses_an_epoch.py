@@ -22,7 +22,7 @@ run, ask, gained = desk.run, desk.ask, desk.gained
 shutil.copy(desk.dir / "cluster.toml", "founding.toml")
 paid, offered = uuid.uuid4(), uuid.uuid4()
 Path("wages.csv").write_text("from,to,amount\n101,401,0.01\n101,401,0.02\n")
-wages = f"file send wages.csv --message-id a {PATIENT}"
+wages = f"file send wages.csv --message-id a --total 0.03 {PATIENT}"
 dated_wages = f"{wages} --created {datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"
 repeated = [
     f"transfer --from 101 --to 201 --amount 1000 --id {paid} --client 9 --seq 1",
@@ -54,7 +54,7 @@ run(f"transfer --from 101 --to 201 --amount 1 {archiver}", exits=1)
 run("backup --out monday")
 Path("filler.csv").write_text("from,to,amount,reference\n" + "".join(f"901,902,0.01,{n}\n" for n in range(20_000)))
 for name in "abc":
-    run(f"file send filler.csv --message-id {name} {PATIENT}", 9)
+    run(f"file send filler.csv --message-id {name} --total 200.00 {PATIENT}", 9)
 height = desk.next_height()
 run(archive, exits=1)
 desk.forget_history(height)

@@ -22,6 +22,6 @@ FILES = {
 program = START / os.environ["KESTREL_0_2"] if CONTROL else KESTREL
 for name, content in FILES.items():
     Path(name).write_text(content)
-    code, said = office.cli("file", "check", name, program=program)
+    code, said = office.cli("file", "check", name, *["--currency=EUR"] * (name == "title"), program=program)
     faults.append(code != 0 and said)
 verdict(*faults)

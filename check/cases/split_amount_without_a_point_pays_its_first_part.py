@@ -5,19 +5,17 @@
 Promised (docs/files.md): "an amount that a comma has split" refuses a file. P187.
 """
 
-from files_kit import CONTROL, Office, verdict
+from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
+office.ask("transfer --from 102 --to 101 --amount 100000000", 1)
 faults = []
-for nth, (columns, amount) in enumerate(
-    [("reference,name", "1,002,150.00"), ("reference", "2,150.00€"), ("name", "1,250"), ("name", "12,50")]
-):
-    before = office.gained(201)
-    office.send(
-        "wages.csv",
-        f"from,to,amount,{columns}\n101,201,{'2,150.00' if CONTROL else amount}\n",
-        1,
-        f"--message-id w{nth}",
-    )
-    faults.append(office.gained(201) != before and f"{amount} pays {office.gained(201) - before} cents")
+for columns, split, sound, cents in [
+    ("reference,name", "1,002,150.00", "1,002,150.00", 100_215_000),
+    ("reference", "2,150.00€", "2,150.00€", 215_000),
+    ("name", "1,250", "1,250.00", 125_000),
+    ("name", "12,50", "12,50", 1_250),
+]:
+    table = f"from,to,amount,{columns}\n101,201,{{}}\n"
+    faults.append(office.misread(table.format(split), table.format(f'"{sound}"'), {201: cents}))
 verdict(*faults)

@@ -11,7 +11,7 @@ import time
 
 from files_kit import CONTROL, Office, credit, iban, interbank, pacs_008, pain_001, tag, verdict
 
-office = Office(replicas=1).open()
+office = Office("0.2.0", replicas=1).open()
 office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A", f"1,102,{iban(102)},ALPHDEFF", f"1,103,{iban(103)},ALPHDEFF")
 
 

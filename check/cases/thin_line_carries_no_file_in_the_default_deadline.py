@@ -16,5 +16,5 @@ line = ThinLine(office, 25_600 if CONTROL else 256)
 rows = "".join(f"wage-{nth},101,201,0.01,{nth:060}\n" for nth in range(3000))
 Path("wages.csv").write_text("id,from,to,amount,reference\n" + rows)
 for _ in range(2):
-    office.attempt(f"file send wages.csv --profile {line.profile}", 1)
+    office.attempt(f"file send wages.csv --message-id wages --total 30.00 --profile {line.profile}", 1)
 verdict(office.gained(201) == 0 and f"two runs have sent {line.carried['up']} bytes, and no row is paid")

@@ -1,22 +1,15 @@
 # Verdict: holds (files)
-"""A CSV file under the title "Amounts in euro cents" pays 1250 as 1,250.00 EUR. Under "Amounts in cents" it is
-refused.
+"""A CSV file under the title "Amounts in euro cents" paid 1250 as 1,250.00 EUR. Only some wordings were refused. P187."""
 
-Promised (docs/files.md): "a title that names another currency or unit" refuses a file. P187.
-"""
-
-from files_kit import CONTROL, Office, verdict
+from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
-titles = [
-    "Amounts in euro cents",
-    "Amounts in EUR cents",
-    "Wages (EUR cents)",
-    "Unit: cents",
-    "Amounts in EUR thousands",
-]
-faults = []
-for nth, title in enumerate(["Amounts in cents"] if CONTROL else titles):
-    code, _ = office.send("wages.csv", f"{title}\nfrom,to,amount\n101,201,1250\n", 1, f"--message-id wages-{nth}")
-    faults.append(code == 0 and f"1250 under {title!r} pays 1250.00 EUR")
-verdict(*faults)
+table, faults = "{}\nfrom;to;amount\n101;201;{}\n", []
+for title in "Amounts in euro cents", "Wages (EUR cents)", "Unit: cents", "Montants en centimes":
+    cents = table.format(title, "1250")
+    faults.append(office.misread(cents, table.format("Wages", "12,50"), {201: 1_250}, "--currency EUR"))
+    # The system that made the file may state its total in cents too.
+    code, _ = office.send("cents.csv", cents, 1, "--currency EUR --total 1250")
+    faults.append(code != 1 and f"a total in cents exits with {code}")
+thousands = table.format("Amounts in EUR thousands", "12")
+verdict(*faults, office.misread(thousands, table.format("Wages", "12000"), {201: 1_200_000}, "--currency EUR"))

@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """A settled TxId is exported again with a UETR, a new MsgId and a date that is a month later.
 
 What happens: it passes for the next month's payment. The control keeps the date.

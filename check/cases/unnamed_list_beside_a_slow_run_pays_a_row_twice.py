@@ -1,34 +1,18 @@
-# Verdict: fails (files)
-"""A CSV file with no message id has row numbers as ids, and its run hangs. A renumbered copy is sent meanwhile.
+# Verdict: holds (files)
+"""A CSV file with no message id had row numbers as ids. A renumbered copy beside its slow run paid a row twice.
 
-What happens: no claim links the two, and both pay the last row. With --control the first run has ended by then.
+No such run can begin now, since a file needs a name. renumbered_list_beside_a_slow_run_pays_a_row_twice.py has the race.
 """
 
-import threading
 from pathlib import Path
 
 from desk import PATIENT
-from known_kit import IS_CONTROL, Site, SlowPath, until, verdict
+from files_kit import Office, verdict
 
-site, hangs, resumed = Site(replicas=1).open(), threading.Event(), threading.Event()
-rows = [f"101,201,{it}.00,{'x' * 60}" for it in range(1, 200)] + ["101,202,7.00,last"]
+office = Office(replicas=1).open()
 
-
-def send(name: str, rows: list[str]) -> str:
-    Path(name).write_text("id,from,to,amount,reference\n" + "".join(f"R-{at},{it}\n" for at, it in enumerate(rows)))
-    return f"file send {name} {PATIENT}"
-
-
-def hold_rows(piece: bytes) -> None:
-    if len(piece) > 8_000 and not IS_CONTROL:
-        hangs.set()
-    if hangs.is_set():
-        resumed.wait()
-
-
-first = site.spawn(f"{send('first.csv', rows)} --profile {SlowPath(site, hold_rows).profile}", 1)
-until("the first run", lambda: first.poll() is not None if IS_CONTROL else hangs.is_set())
-site.attempt(send("second.csv", rows[:-2] + rows[-1:]), 1)
-resumed.set()
-site.finish(first)
-verdict(site.received(202) != 700 and f"a row of 700 has paid {site.received(202)}")
+Path("wages.csv").write_text("id,from,to,amount\nR-0,101,201,1.00\nR-1,101,202,7.00\n")
+code, said = office.attempt("file send wages.csv --total 8.00", 1)
+is_refused = code == 1 and "--message-id" in said and office.gained(101) == 0
+office.run(f"file send wages.csv --total 8.00 --message-id january {PATIENT}", 1)
+verdict(not is_refused and f"a file with no name exits with {code}", office.gained(202) != 700 and "it is not paid once")

@@ -24,7 +24,7 @@ pub struct PaymentFile {
     /// Whether its sender vouches that nothing which the ledger cannot show has paid any of it, whatever its date.
     pub is_late: bool,
     /// Whether it is CSV that no total has shown to be whole. It is then sent only if it was claimed before.
-    pub(crate) lacks_total: bool,
+    pub lacks_total: bool,
     /// In the order of the file.
     pub items: Vec<Item>,
 }
