@@ -23,8 +23,9 @@ office.send_by_previous(table(*rows[:2]), "--message-id wages")
 if not CONTROL:
     office.send("file", table(rows[1]), 1, "--message-id wages --report report.xml")
     report = Path("report.xml").read_text()
-code, _ = office.send("file", table(*rows), 1, "--message-id wages")
+code, _ = office.send("file", table(*rows), 1, "--message-id wages --late")
 verdict(
     "RJCT" in report and "a paid row is reported as RJCT",
-    office.gained(202) != 500 and f"the file as it was exits with {code}, and its last row is not paid",
+    (office.gained(201), office.gained(202)) != (300, 500)
+    and f"the file as it was exits with {code}, and its last row is not paid",
 )

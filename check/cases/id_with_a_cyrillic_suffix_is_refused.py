@@ -10,5 +10,5 @@ from files_kit import CONTROL, Office, verdict
 
 office = Office(replicas=1).open()
 office.sent("file", "id,from,to,amount\n12,101,201,5.00\n", 1)
-code, said = office.send("file", f"id,from,to,amount\n12{'б' if CONTROL else 'а'},101,201,7.00\n", 1)
+code, said = office.send("later", f"id,from,to,amount\n12{'б' if CONTROL else 'а'},101,201,7.00\n", 1)
 verdict(code != 0 and f"a new invoice is not paid, with exit code {code}")

@@ -4,6 +4,7 @@
 Promised (docs/files.md): a row may take another id if "that payment was refused". What happens: `is_retry` in
 `has_changed_id` (crates/files/src/send/id_claims.rs) wants a failed claim for each, but only a sample has claims.
 No row is sent. The control has 20 refused rows.
+Now any such change sends nothing, and the unpaid rows go under a new name.
 """
 
 import uuid
@@ -25,5 +26,6 @@ deposit = row("Deposit", uuid.uuid4())
 office.sent("file", pain_001("A", 101, None, [deposit]), 1)
 assert office.send("file", pain_001("A", 101, None, [deposit, *fees()]), 1)[0] == 3
 office.ask("transfer --from 102 --to 101 --amount 100000", 1)
-code, _ = office.send("file", pain_001("A", 101, None, fees()), 1)
-verdict(code != 0 and f"refused rows cannot be tried again, with exit code {code}")
+assert office.send("file", pain_001("A", 101, None, fees()), 1)[0] == 4 and office.gained(201) == 700
+code, _ = office.send("file", pain_001("B", 101, None, fees()), 1)
+verdict(office.gained(201) != 700 * (1 + len(fees())) and f"refused rows cannot be tried again, with exit code {code}")

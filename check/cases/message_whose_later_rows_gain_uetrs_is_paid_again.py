@@ -26,7 +26,7 @@ def is_paid_again(name: str, first: list[str], second: list[str]) -> bool:
 
 
 own, row = with_uetr(credit("1.00", 201, 2, "INV-1")), credit("2.00", 202, 2, "INV-2")
-refused = credit("1.00", 299, 2, "INV-1")
+refused = credit("1.00", 299, None, "INV-1")
 verdict(
     is_paid_again("A", [own, row], [own, with_uetr(row)]) and "a second row that gained a UETR is paid again",
     is_paid_again("B", [own, with_uetr(row)], [own, row]) and "a second row that lost its UETR is paid again",

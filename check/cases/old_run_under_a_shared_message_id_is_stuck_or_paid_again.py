@@ -13,7 +13,8 @@ office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A", f"1,102,{iban(102)},ALPHD
 rows = [credit("1.00", iban(8), "BETANL2A", f"INV-{nth}") for nth in range(3)]
 whole = pain_001("1", iban(103), "ALPHDEFF", rows[:2])
 office.send_by_previous(pain_001("1", iban(103), "ALPHDEFF", rows[:1]))
-office.sent("file", pain_001("other" if CONTROL else "1", iban(102), "ALPHDEFF", rows[2:]), 1)
-if office.send("file", whole, 1)[0] and office.send("file", whole, 1, "--message-id second-1")[0]:
-    office.send("file", whole.replace("<MsgId>1", "<MsgId>2"), 1)
+office.sent("file", pain_001("other" if CONTROL else "1", iban(102), "ALPHDEFF", rows[2:]), 1, "--late")
+for options in "", "--message-id second-1":
+    assert CONTROL or office.send("file", whole, 1, options)[0] == 4 and office.gained(103) == -100
+office.sent("file", whole, 1, "--late" + " --message-id second-1" * (not CONTROL))
 verdict(office.gained(103) != -200 and f"a file of 200 is refused, and with a new MsgId takes {-office.gained(103)}")

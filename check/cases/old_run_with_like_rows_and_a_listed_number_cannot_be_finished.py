@@ -15,5 +15,5 @@ payer = iban(102) if CONTROL else 102
 rows = [credit(amount, iban(to), "BETANL2A") for amount, to in [("1.00", 8), ("2.00", 8), ("5.00", 9)]]
 whole = pain_001("W", payer, "ALPHDEFF", rows)
 office.send_by_previous(pain_001("W", payer, "ALPHDEFF", rows[:1]))
-code, _ = office.send("file", whole, 1)
+code, _ = office.send("file", whole, 1, "--late")
 verdict(office.gained(201) != 800 and f"a file of 800 exits with {code}, and has paid {office.gained(201)}")

@@ -8,6 +8,8 @@ office = Office(replicas=1).open()
 code, said = office.send("bill.xml", pain_001("BILL-1", 101, 1, [credit("500.00", 301, 2)]), 1)
 faults = [(code != 1 or "directory" not in said) and f"with no directory it exits with {code}"]
 (office.dir / "directory.csv").write_text("member,account\n3,301\n")
-faults.append(office.send("bill.xml", pain_001("BILL-1", 101, 1, [credit("500.00", 301, 2)]), 1)[0] != 1 and "it is paid")
+faults.append(
+    office.send("bill.xml", pain_001("BILL-1", 101, 1, [credit("500.00", 301, 2)]), 1)[0] != 1 and "it is paid"
+)
 office.sent("bill.xml", pain_001("BILL-1", 101, 1, [credit("5.00", 301, 3)]), 1)
 verdict(*faults, office.gained(301) != 500 and "member 3's account was paid for a payee at member 2")

@@ -5,6 +5,7 @@ Promised (docs/files.md, P188): of "a message with its own ids, changed in any w
 its id now has another". What happens: like rows claim by position (`missing_id_claims`,
 crates/files/src/send/id_claims.rs), so January's UETR takes both claims, and February is paid twice, with exit code 0.
 Before f0487df6 their texts told them apart. The control adds the row below.
+Now the row must go below, which the second of three runs does.
 """
 
 import uuid
@@ -19,7 +20,7 @@ def rent(month: str) -> str:
 
 office, january = Office(replicas=1).open(), rent("January")
 office.sent("file", pain_001("RENTS", 101, None, [january]), 1)
-for _ in range(2):
-    rows = [january, rent("February")] if CONTROL else [rent("February"), january]
+for is_below in CONTROL, True, CONTROL:
+    rows = [january, rent("February")] if is_below else [rent("February"), january]
     code, _ = office.send("file", pain_001("RENTS", 101, None, rows), 1)
 verdict((paid := office.gained(201)) != 140_000 and f"two rows of 700.00 have paid {paid} cents, with exit code {code}")

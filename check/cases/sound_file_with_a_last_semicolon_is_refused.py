@@ -10,5 +10,7 @@ from files_kit import CONTROL, Office, verdict
 
 office, end = Office(replicas=1).open(), "" if CONTROL else ";"
 rows = "".join(f'"Example Mill";"{201 + n}";"700";"{4711 + n}"{end}\n' for n in range(3))
-code, said = office.send("file", f"name;to;amount;reference\n{rows}", 1, "--from 101 --message-id bills --total 2100.00")
+code, said = office.send(
+    "file", f"name;to;amount;reference\n{rows}", 1, "--from 101 --message-id bills --total 2100.00"
+)
 verdict(code != 0 and f"a sound file is refused: {said}")

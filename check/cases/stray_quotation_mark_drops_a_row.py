@@ -10,6 +10,8 @@ paid, and the exit code is 0.
 from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
+
+
 def table(column: str, *cells: str) -> str:
     return f"{column},from,to,amount\n" + "".join(f"{cell},101,{to},5.00\n" for to, cell in enumerate(cells, 201))
 

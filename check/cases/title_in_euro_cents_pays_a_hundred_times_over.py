@@ -1,5 +1,5 @@
 # Verdict: holds (files)
-"""A CSV file under the title "Amounts in euro cents" paid 1250 as 1,250.00 EUR. Only some wordings were refused. P187."""
+"""A CSV file under the title "Amounts in euro cents" paid 1250 as 1,250.00 EUR. Only some wordings were refused."""
 
 from files_kit import Office, verdict
 

@@ -3,6 +3,7 @@
 refused as changed, although nothing of it was ever sent.
 
 Promised (the command): "Send only the payments that they show to be new, under ids that were never used."
+Now it needs a new MsgId and a new TxId, since a TxId is used once.
 """
 
 import uuid
@@ -21,5 +22,7 @@ def message(name: str, payer: int, ids: str) -> str:
 office.sent("file", message("A", 7, tag("TxId", "T")), 1, "--settle")
 if not CONTROL:
     office.send("file", message("B", 9, tag("TxId", "T")), 1, "--settle")
-code, _ = office.send("file", message("B", 9, tag("TxId", "T") + tag("UETR", uuid.uuid4())), 1, "--settle")
+uetr = tag("UETR", uuid.uuid4())
+assert office.send("file", message("C", 9, tag("TxId", "T") + uetr), 1, "--settle")[0] == 4
+code, _ = office.send("file", message("D", 9, tag("TxId", "U") + uetr), 1, "--settle")
 verdict(office.gained(201) != 200 and f"the new UETR exits with {code}, and is not paid")

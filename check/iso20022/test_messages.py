@@ -38,7 +38,7 @@ def test_an_independent_library_keeps_all_that_is_written(tmp_path: Path) -> Non
     today = datetime.now(UTC).date()
     with dev(tmp_path, 1):
         run("file send files/pain.001.xml --report paid.xml")
-        run("file send mixed.csv --report mixed.xml", code=3)
+        run("file send mixed.csv --message-id mixed --total 2.00 --report mixed.xml", code=3)
         run("file send files/pacs.008.xml --report offered.xml")
         run("file send files/pacs.002.xml --as 2")
         run("file send files/pacs.004.xml --as 2 --report returned.xml")

@@ -1,6 +1,6 @@
 # One rule for refusing a file
 
-**Status:** current.
+**Status:** replaced by [names of files](names-of-files.md).
 
 **Summary:** No row is sent if the ledger has the file in another form. A claim shows that, and so does a payment that has lost its row while an unpaid row could be that payment.
 

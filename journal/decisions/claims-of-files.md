@@ -1,6 +1,6 @@
 # Claims of files
 
-**Status:** current.
+**Status:** partly replaced by [names of files](names-of-files.md).
 
 **Summary:** Before any row is sent, a refused transfer of nothing binds the file's name to a digest of its rows. Rows keep the ids of 0.2.0 for ever.
 

@@ -1,6 +1,6 @@
 # Payment files
 
-**Status:** partly replaced by [claims of files](claims-of-files.md).
+**Status:** partly replaced by [claims](claims-of-files.md), [names](names-of-files.md) and [totals](totals-of-files.md) of files.
 
 **Summary:** `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine.
 

@@ -1,6 +1,6 @@
 # Reading a genesis file
 
-**Status:** current.
+**Status:** partly replaced by [totals of files](totals-of-files.md).
 
 **Summary:** `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total.
 

@@ -1,6 +1,6 @@
 # An account at the named bank was paid at another
 
-**Status:** partly fixed. With no directory at all, a payee's member is not checked.
+**Status:** fixed. A payee that is named by its member must be in the directory.
 
 ## How it showed
 

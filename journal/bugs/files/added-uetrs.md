@@ -1,6 +1,6 @@
 # A message that gained or lost its UETRs was paid again
 
-**Status:** partly fixed. [Claims now cover 32 rows](regenerated-ids.md), and as many are sought of a message of 0.2.0.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

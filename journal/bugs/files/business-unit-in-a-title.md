@@ -1,6 +1,6 @@
 # A business unit in a title refused a file
 
-**Status:** partly fixed. `Unit: Minor Works`, `Unit: Sterling House` and the reference `123.45/AB` after a whole amount are still refused.
+**Status:** fixed. [CSV now states its total, and no title is interpreted](../../decisions/totals-of-files.md).
 
 ## How it showed
 

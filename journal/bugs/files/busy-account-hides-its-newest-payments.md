@@ -1,6 +1,6 @@
 # A busy account hides the newest payments of 0.2.0
 
-**Status:** open.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

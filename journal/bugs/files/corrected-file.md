@@ -1,6 +1,6 @@
 # K17: A corrected file was paid again
 
-**Status:** partly fixed. A file is paid again under a new message id, or under a later date once its ids are forgotten. If only 0.2.0 has sent it, a correction is missed if it changes an unlisted IBAN, or once the payment is not among the account's latest.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md). A new name, and a sender that still runs 0.2.0, are stated limits.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A corrected IBAN claims a row that 0.2.0 paid
 
-**Status:** open. The ledger holds too little for a fix.
+**Status:** fixed. Both rows are PDNG, with the place of the payment.
 
 ## How it showed
 

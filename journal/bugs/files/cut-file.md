@@ -1,6 +1,6 @@
 # K31: A file that was cut short is paid in part
 
-**Status:** partly fixed. A cut that leaves a sound file cannot be seen.
+**Status:** fixed. [CSV now states its total, and no title is interpreted](../../decisions/totals-of-files.md).
 
 ## How it showed
 

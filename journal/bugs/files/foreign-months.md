@@ -1,6 +1,6 @@
 # An id with a month in another language was paid again
 
-**Status:** partly fixed. Months are known in most languages of western Europe, and in Polish.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A row whose id was changed by hand was paid again
 
-**Status:** partly fixed. The file must have a message id, and keep a row of its first version.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Ids that were saved as dates, or in another encoding, were paid again
 
-**Status:** partly fixed. Without `--message-id`, only the likeliest former spellings are sought.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

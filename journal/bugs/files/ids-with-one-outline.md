@@ -1,6 +1,6 @@
 # A new id with an old one's outline is refused
 
-**Status:** open. A fix was tried and undone.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A message was paid again once its rows had other ids
 
-**Status:** partly fixed. The claims cover 32 rows, and an accepted offer can be made again under a new id.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A renumbered list beside an unfinished run pays a row twice
 
-**Status:** partly fixed. Only the first version under a message id is guarded.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

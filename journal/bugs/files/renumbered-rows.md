@@ -1,6 +1,6 @@
 # Renumbered rows were paid again
 
-**Status:** partly fixed. Without `--message-id`, only a sample of 32 rows can show it.
+**Status:** fixed. [A name now stands for one list of rows](../../decisions/names-of-files.md).
 
 ## How it showed
 

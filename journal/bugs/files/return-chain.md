@@ -1,6 +1,6 @@
 # A return that named its bank in RtrChain went to another
 
-**Status:** partly fixed. A return that names no bank or UETR goes to the one retained payment with its TxId and the amount or EndToEndId that it states.
+**Status:** fixed. Once any history is past retention, a return must name its UETR or its payer.
 
 ## How it showed
 

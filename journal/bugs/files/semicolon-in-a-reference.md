@@ -1,6 +1,6 @@
 # A semicolon in a reference paid a wrong amount
 
-**Status:** fixed.
+**Status:** fixed. [CSV now states its total, and no title is interpreted](../../decisions/totals-of-files.md).
 
 ## How it showed
 

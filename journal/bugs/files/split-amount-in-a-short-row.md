@@ -1,6 +1,6 @@
 # More split amounts paid their first part
 
-**Status:** partly fixed. In a row with no surplus cell, `12,50` before an empty reference or id is read as 12. So is `1,250` as 1, if another row has a whole amount before a number.
+**Status:** fixed. [CSV now states its total, and no title is interpreted](../../decisions/totals-of-files.md).
 
 ## How it showed
 

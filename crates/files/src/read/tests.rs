@@ -10,8 +10,12 @@ const WAGES: &str = include_str!("../../../../docs/files/wages.csv");
 const DIRECTORY: &str = include_str!("../../../../docs/files/directory.csv");
 
 fn read(bytes: impl AsRef<[u8]>) -> Result<Vec<Item>, String> {
+    read_with(bytes, Terms::default())
+}
+
+fn read_with(bytes: impl AsRef<[u8]>, terms: Terms) -> Result<Vec<Item>, String> {
     let message_id = (!bytes.as_ref().contains(&b'<')).then(|| "wages".into());
-    let terms = Terms { message_id, ..Terms::default() };
+    let terms = Terms { message_id, ..terms };
     let file =
         PaymentFile::read(bytes.as_ref(), &Directory::read(DIRECTORY.as_bytes()).unwrap(), &terms);
     let now = "2027-01-08T12:00:00Z".parse().unwrap();
@@ -114,15 +118,13 @@ fn an_error_names_its_line_and_its_field() {
         ),
         (PACS, "<MmbId>2", "<ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>2", "line 20: Cd is GBDSC"),
         (PACS, "201</Id>", "201</Id><SchmeNm><Cd>BBAN</Cd></SchmeNm>", "line 22: Cd is BBAN"),
-        (WAGES, "5.50,Expenses\n", "", "line 4: the file seems to be cut short"),
-        ("from,to,amount\n1,2,3.00\n1,3,45.00\n", "5.00\n", "", "line 3: the file seems to be cut"),
+        ("from,amount,to\n1,3,201\n", "1\n", "", "line 2: the file may be cut short"),
         (
             "from,to,amount,name\n1,2,3,Al\n1,3,4,Bo\n",
             "Al",
             "\"Al",
             "line 2 opens a quotation mark",
         ),
-        ("from,to,amount\n1,2,45.25\n", "5\n", "", "line 2: the file seems to be cut"),
         (WAGES, "NL91", "NL92", "line 2: in `to`, the check digits"),
         (WAGES, "300,,", "300,GAMMFRPPXXX,", "line 2: in `to`, the account is with member 2"),
         (WAGES, "GAMMFRPP", "", "line 3: in `to`, the directory does not have FR14"),
@@ -168,11 +170,20 @@ fn assert_refused(text: impl AsRef<[u8]>, error: &str) {
     assert!(told.contains(error), "{told}");
 }
 
+fn with_total(text: &str, total: &str) -> Result<Vec<Item>, String> {
+    read_with(text, Terms { total: Some(total.into()), ..Terms::default() })
+}
+
 #[test]
-fn a_title_is_passed_over_only_if_it_changes_nothing() {
+fn a_title_is_never_interpreted_and_hides_no_row() {
     let below = |title| format!("{title}\nfrom,to,amount\n1,2,3\n");
+    let actions = |items: Vec<Item>| Vec::from_iter(items.into_iter().map(|it| (it.id, it.action)));
+    for no_title in ["sep=,", ",,", " "] {
+        assert_eq!(meaning(below(no_title)), meaning(below("")), "{no_title}");
+    }
     for title in [
-        "sep=,",
+        "SOS Plumbing",
+        "Valuta: Schweizer Franken",
         "Date;09.01.2027;Page;1",
         "All minor repairs",
         "Business unit: Thousand Oaks",
@@ -182,7 +193,9 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
         "Payroll 2027,Run 3,Bob Pound",
         "Amounts in EUR (€), that is in euros",
     ] {
-        assert_eq!(meaning(below(title)), meaning(below("")), "{title}");
+        assert_refused(below(title), "give --currency");
+        let named = Terms { currency: Some(Currency::EUR), ..Terms::default() };
+        assert_eq!(actions(read_with(below(title), named).unwrap()), meaning(below("")), "{title}");
     }
     for (title, error) in [
         (",NL91ABNA0417164300,5", "line 1 looks like a row"),
@@ -190,19 +203,6 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
         ("Ada;NL91ABNA0417164300;€5", "line 1 looks like a row"),
         ("\"Wages\n1,2,5\nJanuary\"", "looks like a row"),
         ("To;Amount", "line 1 is a header"),
-        ("Wages (USD)", "line 1 says `USD`"),
-        ("Wages\nCurrency:,chf", "line 2 says `chf`"),
-        ("Wages in TRY", "line 1 says `TRY`"),
-        ("Wages in US dollars", "line 1 says `dollars`"),
-        (",,£", "line 1 says `£`"),
-        ("Amounts in cents", "line 1 says that amounts are in cents"),
-        ("Wages (EUR cents)", "line 1 says that amounts are in cents"),
-        ("Unit: Thousand Euros", "line 1 says that amounts are in Thousand"),
-        ("Unit: Thousand Kronor", "amounts are in Thousand"),
-        ("Unit: Sterling Pounds", "line 1 says `Sterling`"),
-        ("Amounts in cents, no decimals", "amounts are in cents"),
-        ("Unit: Minor Units", "line 1 says that amounts are in Minor"),
-        ("EUR (thousands)", "line 1 says that amounts are in thousands"),
     ] {
         assert_refused(below(title), error);
     }
@@ -210,48 +210,68 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
 }
 
 #[test]
-fn a_row_that_an_export_has_damaged_is_refused() {
+fn a_total_shows_a_split_amount_a_lost_row_and_a_wrong_unit() {
+    let file = |rows| format!("from,to,amount,reference,id\n{rows}");
+    for (damaged, sound, total) in [
+        ("1,2,2,150.00,,", "1,2,\"2,150.00\",,", "2150.00"),
+        ("1,2,12,50", "1,2,\"12,50\"", "12.50"),
+        ("1,2,5,150\n1,3,5,Rent", "1,2,5150\n1,3,5,Rent", "5155.00"),
+        ("1,2,45.2", "1,2,45.25", "45.25"),
+        ("1,2,3\n", "1,2,3\n1,3,4\n", "7.00"),
+        ("1,2,1250", "1,2,12.5", "12.50"),
+        ("1,2,5,,a\n1,3,6,,b\n2,5,11,,Total", "1,2,5,,a\n1,3,6,,b", "11.00"),
+    ] {
+        let told = with_total(&file(damaged), total).expect_err(damaged);
+        assert!(told.contains("but the amounts add up to"), "{told}");
+        with_total(&file(sound), total).expect(sound);
+    }
+    for total in ["1250", "1250.0", "1250.000"] {
+        assert!(with_total(&file("1,2,1250"), total).unwrap_err().contains("EUR has 2 decimals"));
+    }
+    with_total("from,to,amount,currency\n1,2,1250,JPY", "1250").unwrap();
+    with_total(PAIN, "30.5").unwrap();
+}
+
+#[test]
+fn what_a_total_cannot_show_is_refused() {
     let file = |rows| format!("from,to,amount,reference,id\n{rows}\n");
     for (rows, error) in [
-        ("1,2,2,150.00,,", "line 2 has more cells"),
         ("1,2,5,\"\n1,3,5,\"", "line 2 opens a quotation mark"),
-        ("1,2,12,50,,", "line 2 has more cells"),
-        ("1,2,2,150.00", "the amount may be `2,150.00`"),
-        ("1,2,5,150\n1,3,5,Rent", "line 2: the amount may be `5,150`"),
         ("1,2,EUR.500", "the mark after its currency"),
-        ("1,2,2,150.00/month", "the amount may be"),
         ("1,2,5,,2.02701E+14", "a spreadsheet has rounded"),
         ("1,2,5,\"2,02701E+14\"", "a spreadsheet has rounded"),
-        ("1,2,5,,a\n1,3,6,,b\n2,5,11,,Total", "line 4: this is the total"),
     ] {
         assert_refused(file(rows), error);
     }
-    for rows in [
-        "1,2,5,Wages,,",
-        "1,2,5.00,150,,",
-        "1,2,5,150\n1,3,5,99",
-        "1,2,5,150\n1,3,1250,Rent",
-        "1,2,5,PO123,,",
-        "1,2,5,,12E45",
-    ] {
+    for rows in ["1,2,5,Wages,,", "1,2,5.00,150,,", "1,2,5,150", "1,2,5,PO123,,", "1,2,5,,12E45"] {
         assert_eq!(meaning(file(rows))[0].1.money().unwrap().0, Amount(500), "{rows}");
     }
-    assert_refused("from,to,amount,reference,currency\n1, 2, 1,250, \n", "may be `1,250`");
-    assert_refused("from,to,amount,reference\n\"1\",\"250\",1,250\n", "may be `1,250`");
+    assert_refused("from;amount;name;to;id\n1;7;Mill;203;305;\n", "line 2 has more cells");
     for text in [
-        "from,to,amount,reference\r1,2,7.00,Rent\r\r\"1\",\"3\",\"850\",\"101\"\r",
-        "from,to,amount,reference\r\n1,2,7.00,Rent\r\n101,404,1,\"404\"",
-        "name,from,to,amount,reference\nZoë,1,2,7.00,Rent\n\"Lee,\nAnn\",1,3,\"850\",101\n",
+        "from;to;name;amount;reference\n1;2;Ann;25,00;4711;\n",
+        "from;amount;name;to;id;\n1;7;Mill;203;305;\n",
+        "from,amount,to\n1,5,\"201\"",
+        "from,amount,to\n1,5,201\n,,",
+        "from,amount,to\n1,5,NL91ABNA0417164300",
+        "from,to,amount,bic\n1,NL91ABNA0417164300,5,",
+        "from,to,amount,id\n1,2,5,INV-1",
     ] {
-        assert_eq!(meaning(text).len(), 2, "{text}");
+        assert_eq!(meaning(text).len(), 1, "{text}");
     }
-    assert_refused("from,amount,to,name\n1,1,250,NL91ABNA0417164300,\n", "line 2 has more cells");
-    assert_refused(
-        "from;to;reference;amount;name\n1;2;Bills 17;18;25,00;\n",
-        "line 2 has more cells",
-    );
-    assert_eq!(meaning("from;to;name;amount;reference\n1;2;Ann;25,00;4711;\n").len(), 1);
-    assert_eq!(meaning("from;to;amount;reference\n1;2;25;4711;\n").len(), 1);
+    for text in
+        ["to,amount,from\n2,5,10", "from,to,amount,bic\n1,2,5,", "from,to,amount,bic\n1,2,5"]
+    {
+        assert_refused(text, "line 2: the file may be cut short");
+        assert_eq!(meaning(format!("{text}\n")).len(), 1, "{text}");
+    }
+    for (directory, error) in [
+        ("iban,member,account\nNL91ABNA0417164300,2,20", "line 2: the file may be cut short"),
+        ("member,account,bic,iban\n2,201,BETANL2A,", "line 2: the file may be cut short"),
+        ("name,member,account,iban\nFlat,2,3,,\n", "line 2 has more cells"),
+    ] {
+        let told = Directory::read(directory.as_bytes()).expect_err(directory).to_string();
+        assert!(told.starts_with(error), "{told}");
+    }
     let dinars =
         |first, second| format!("from;to;currency;amount\n1;2;KWD;{first}\n1;3;KWD;{second}\n");
     assert_refused(dinars("1.250", "2.500,750"), "line 2: the amount's point");
@@ -260,10 +280,12 @@ fn a_row_that_an_export_has_damaged_is_refused() {
 }
 
 #[test]
-fn only_the_letters_of_a_hash_count_as_digits_of_a_cut_id() {
-    let file = |ids: [&str; 3]| format!("from,to,amount,id\n1,2,5,{}", ids.join("\n1,2,5,"));
-    assert_eq!(meaning(file(["INV-1A", "INV-1B", "INV-2"])).len(), 3);
-    assert_refused(file(["pay-7f0c1a52", "pay-b31e4c7d", "pay-9a55"]), "cut short");
+fn a_transaction_id_occurs_once_even_beside_uetrs() {
+    let one = PACS.replace("<UETR>", "<TxId>T</TxId><UETR>").replace("<NbOfTxs>1", "<NbOfTxs>2");
+    let row = &one[one.find("<CdtTrfTxInf>").unwrap()..one.find("</FIToFICstmrCdtTrf>").unwrap()];
+    let two = one.replace(row, &format!("{row}{}", row.replace("7f0c", "7f0d")));
+    assert_refused(&two, "this has the same TxId");
+    assert_eq!(meaning(two.replace(">T<", ">NOTPROVIDED<")).len(), 2);
 }
 
 #[test]

@@ -1,0 +1,59 @@
+# A file's name stands for one list of rows
+
+**Status:** current.
+
+**Summary:** Every file has a name, which a claim binds to its rows. Any change but added rows sends nothing, and files are never compared with each other.
+
+## The problem
+
+Release 0.3.0 let a file with its own ids change under its name, or have no name. So it [sought the file in other forms](admission-of-files.md): it guessed how a spreadsheet had respelt an id, read statements for stray payments, and claimed the ids of 32 rows.
+After several rounds of fixes, ten rows of the known issues still came from that. It paid a row twice where a guess missed, and refused `SET-001` after `SEP-001` where one hit.
+
+## The options
+
+| Option | Result |
+|---|---|
+| More guesses | Each earlier one had added a wrong refusal |
+| A name for exactly one list | The rest of a file that was short would need a new name, and rows without ids would then be paid again |
+| **A name for one list that may grow at its end** | A prototype held 122 of 152 cases of files. Six paid twice, all after the command of 0.2.0 on a ledger of rules 3. The others expected an edit to be paid, or needed [totals](totals-of-files.md) |
+
+The cost is that an edited file, or a retry of refused rows, needs a new name. A refused run calls no row unpaid, because an edited row has another id and a slow first run may still pay. Its advice is to finish the original first.
+
+A `TxId` beside a UETR now uses up the id that it would have had alone. That replaces a search through 21 days of dates. A bank that numbers its transactions afresh each day is refused, even if it draws UETRs.
+
+## Files of earlier releases
+
+The ids and digests are unchanged. What is missing is a claim: 0.2.0 made none, and 0.3.0 none for unnamed CSV or for a message whose rows all have ids. Such an *old* file goes on only if every row is recorded, or with `--late`.
+
+| The evidence | The file is |
+|---|---|
+| One of its first 32 made ids has paid another amount, or one of 0.3.0's row claims holds an id that it lacks | changed. `--late` does not override that |
+| One of those ids or claims exists | old |
+| It is dated before the last block of rules 2, or is CSV from before the last block of rules 3 once rules 4 are active | old |
+| Under rules 3, it is CSV with an id that is recorded, or that a spreadsheet or an encoding may have written | old |
+
+The date is found by bisecting the headers, which takes one read on a ledger that never had older rules. Messages are not dated against rules 4, since 0.3.0 left claims of them, and a local `CreDtTm` would make every message of 14 hours old.
+
+The first design had five holes, which were found by reading it:
+
+- Under rules 3 no date shows when a member upgraded, so unnamed CSV of 0.3.0 with respelt ids was paid again under its new name. The last row above closes that. Calling all such CSV old would take a range for every file until rules 4.
+- `--late` paid a message whose UETRs had been drawn again, although the claims showed that.
+- A recorded prefix of an old file claimed the name, and an edited row could then be added. Such a claim now begins with `old`, and an addition to it is judged as an old file. So is one to a `list` of 0.3.0, whose later versions have no claims.
+- The 32 least first claims are not 0.3.0's sample if most rows are alike, so the sample is made just as it was.
+- Of two runs of one new file, the slower found the other's payments and called the file old. A refusal now reads the claims again.
+
+## Can a new identity be recognised?
+
+The argument is that equal rows under a new name and new ids are the bytes of next month's payroll, that a later date is what a new file says, and that 0.2.0 did not record whose message it paid. These attempts to refute it were by reasoning.
+
+| Attempt | Result |
+|---|---|
+| Refuse equal rows within some days | It would not refuse every recurring payment, so the argument overstates that. But a second equal instalment on one day is refused, and a copy that comes later is paid |
+| Compare a message's `EndToEndId` and requested date | Both are the sender's to repeat or to change. One lease's two rents share them, and a new export moves the date |
+| Remember every name for ever, as `--late` does | That does end the later date, but takes one of 4,096 ranges for each file. So this part follows from bounded state, and is no impossibility |
+| Recover the customer from a payment of 0.2.0 | The id holds the settlement account, and the payer's IBAN reached the ledger in no form. Two histories leave equal ledgers |
+
+So it stands for a new name with new ids, and for a later date given bounded state.
+
+It does **not** cover a file that the command of 0.2.0 sends after rules 2 have ended, and whose ids then all change. A debit's id can be made again from the name, and 0.3.0 found most such files so.
+That search read up to 10,000 entries for every new file, and still missed a corrected IBAN. It was deleted by choice, and `file_of_an_unupgraded_sender_is_paid_again.py` shows the cost.
