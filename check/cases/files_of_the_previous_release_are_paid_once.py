@@ -99,7 +99,7 @@ def check(release: str, rules: int) -> None:
     for options in ["", "--late"] if has_claims else [""]:
         new("a message whose UETRs are drawn again", with_uetrs(bare), options, 4)
         new("a message that has lost its UETRs", bare, options, 4)
-    new("that message as it was", drawn, "", 0)
+    new("that message as it was", drawn, "", pooled)
     new("offers with another lifetime", offers, "--lifetime-ms 600000", pooled)
     answers = [tag("OrgnlEndToEndId", f"E{n}") + tag("OrgnlTxId", f"O{n}") + tag("TxSts", "ACCP") for n in range(2)]
     new("a pacs.002", pacs_002("S", answers), "", 0, 100, 2)
@@ -108,6 +108,7 @@ def check(release: str, rules: int) -> None:
         Path("new.csv").write_text(listed("NEW-1"))
         assert "--created" in office.run(f"file send new.csv --message-id new --total 1.00 {PATIENT}", 1, exits=1)
     new("a new file", listed("NEW-1"), f"--message-id new --created {now()}", 0, 100)
+    new("a new file with a number as its id", listed("4711"), f"--message-id numbered --created {now()}", 0, 100)
     new("a new message", re.sub("(?<=<CreDtTm>)[^<]+", now(), bills("N", iban(7))), "", 0, 100)
     office.directory(*BANKS, f"1,103,{iban(7)},ALPHDEFF")
     new("a payer that the directory has moved", moved, "", 4)

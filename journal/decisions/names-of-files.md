@@ -30,17 +30,20 @@ The ids and digests are unchanged. What is missing is a claim: 0.2.0 made none, 
 | One of its first 32 made ids has paid another amount, or one of 0.3.0's row claims holds an id that it lacks | changed. `--late` does not override that |
 | One of those ids or claims exists | old |
 | It is dated before the last block of rules 2, or is CSV from before the last block of rules 3 once rules 4 are active | old |
-| Under rules 3, it is CSV with an id that is recorded, or that a spreadsheet or an encoding may have written | old |
+| It is CSV with an id that was paid before the member's claim of its upgrade | old |
+| Under rules 3, it is CSV that is not dated after that claim, with an id that a spreadsheet or an encoding may have written | old |
 
 The date is found by bisecting the headers, which takes one read on a ledger that never had older rules. Messages are not dated against rules 4, since 0.3.0 left claims of them, and a local `CreDtTm` would make every message of 14 hours old.
 
 The first design had five holes, which were found by reading it:
 
-- Under rules 3 no date shows when a member upgraded, so unnamed CSV of 0.3.0 with respelt ids was paid again under its new name. The last row above closes that. Calling all such CSV old would take a range for every file until rules 4.
+- Under rules 3 no date shows when a member upgraded, so unnamed CSV of 0.3.0 with respelt ids was paid again under its new name. The last two rows above shrink that. Calling all such CSV old would refuse every member's first file.
 - `--late` paid a message whose UETRs had been drawn again, although the claims showed that.
 - A recorded prefix of an old file claimed the name, and an edited row could then be added. Such a claim now begins with `old`, and an addition to it is judged as an old file. So is one to a `list` of 0.3.0, whose later versions have no claims.
 - The 32 least first claims are not 0.3.0's sample if most rows are alike, so the sample is made just as it was.
 - Of two runs of one new file, the slower found the other's payments and called the file old. A refusal now reads the claims again.
+
+Cases on real processes then broke the first of those fixes twice. It knew only English months, so it now goes by the form of a date. And it ended with rules 4, although a member may keep the command of 0.3.0 beyond them, so each member now claims its own upgrade.
 
 ## Can a new identity be recognised?
 
@@ -57,3 +60,4 @@ So it stands for a new name with new ids, and for a later date given bounded sta
 
 It does **not** cover a file that the command of 0.2.0 sends after rules 2 have ended, and whose ids then all change. A debit's id can be made again from the name, and 0.3.0 found most such files so.
 That search read up to 10,000 entries for every new file, and still missed a corrected IBAN. It was deleted by choice, and `file_of_an_unupgraded_sender_is_paid_again.py` shows the cost.
+The same holds for unnamed CSV that an earlier command sends under rules 4, if every sampled id is then respelt. It comes back under a new name with new ids.

@@ -47,6 +47,10 @@ pub enum SheetError {
     )]
     LongRow(u64),
     #[error(
+        "line {0} has another number of cells than the first row: put quotation marks around a cell that holds the delimiter, and give every row all of its cells"
+    )]
+    UnevenRow(u64),
+    #[error(
         "line {0} opens a quotation mark that takes in the rows below it, or the end of the file: close or remove it"
     )]
     OpenQuote(u64),
@@ -68,6 +72,8 @@ pub struct Columns {
 pub struct Row<'a> {
     record: &'a ByteRecord,
     names: &'a [Option<&'static str>],
+    /// How many cells the table's first row has.
+    first_width: usize,
     /// Whether any text stands above the header.
     pub has_title: bool,
     /// The line on which it ends.
@@ -116,6 +122,7 @@ pub fn read<E: From<SheetError>>(
                 && is_like_a_row(cell)
                 && values.count() >= columns.required.len().min(2)
     };
+    let mut first_width = None;
     while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
         if record.iter().any(takes_in_a_row) {
@@ -133,7 +140,8 @@ pub fn read<E: From<SheetError>>(
             is_empty = false;
         }
         if !is_empty {
-            visit(Row { record: &record, names: &names, has_title, line })?;
+            let first_width = *first_width.get_or_insert(record.len());
+            visit(Row { record: &record, names: &names, first_width, has_title, line })?;
         }
     }
     Ok(())
@@ -150,17 +158,22 @@ impl Row<'_> {
         self.names.iter().skip(self.record.len() - 1).flatten().copied()
     }
 
-    /// Fails if the row has more cells than the header, while among `columns` free text precedes one of `guarded`. A
-    /// delimiter in that text may have moved the cells. Elsewhere, surplus empty cells are dropped.
+    /// Fails if the row is longer than the header or unlike the first, while among `columns` free text precedes one of
+    /// `guarded`. A delimiter in that text may have moved the cells. Elsewhere, surplus empty cells are dropped.
     pub fn check_unshifted(
         &self,
         columns: impl Iterator<Item = &'static str>,
         guarded: &[&str],
     ) -> Result<(), SheetError> {
         let mut after_text = columns.skip_while(|it| !["reference", "name", "id"].contains(it));
-        match self.record.len() > self.names.len() && after_text.any(|it| guarded.contains(&it)) {
-            true => Err(SheetError::LongRow(self.line)),
-            false => Ok(()),
+        if !after_text.any(|it| guarded.contains(&it)) {
+            Ok(())
+        } else if self.record.len() > self.names.len() {
+            Err(SheetError::LongRow(self.line))
+        } else if self.record.len() != self.first_width {
+            Err(SheetError::UnevenRow(self.line))
+        } else {
+            Ok(())
         }
     }
 

@@ -35,7 +35,8 @@ pub(super) fn read(
         )?;
         let item = payment(&row, directory, terms, &mut ids);
         items.push(item.map_err(|why| FileError::at(row.line, why))?);
-        open_row = may_name_other_accounts(&row).then_some(row.line);
+        open_row = (may_name_other_accounts(&row) || may_have_lost_a_uuid(&row, &items))
+            .then_some(row.line);
         points.check(row.line, row.text("amount").unwrap_or_default())
     })?;
     if let Some(line) = open_row.filter(|_| ends_within_a_row(text)) {
@@ -61,6 +62,21 @@ fn may_name_other_accounts(row: &Row<'_>) -> bool {
         _ => false,
     };
     row.columns_from_last_cell().any(is_open)
+}
+
+/// Whether the row, which is the last of `items`, may end before the end of a UUID. Any other id is the file's alone, but
+/// a program may pay that one too.
+fn may_have_lost_a_uuid(row: &Row<'_>, items: &[Item]) -> bool {
+    const UUID: &str = "00000000-0000-0000-0000-000000000000";
+    if !row.columns_from_last_cell().any(|it| it == "id") {
+        return false;
+    }
+    let id = row.text("id").unwrap_or_default();
+    let is_a_start = UUID
+        .get(id.len()..)
+        .is_some_and(|rest| !rest.is_empty() && format!("{id}{rest}").parse::<PaymentId>().is_ok());
+    let follows_one = matches!(items, [.., above, _] if above.origin.source == IdSource::Unique);
+    is_a_start && (follows_one || id.contains('-'))
 }
 
 /// An amount from its first digit to its last.

@@ -255,12 +255,16 @@ fn what_a_total_cannot_show_is_refused() {
         "from,amount,to\n1,5,NL91ABNA0417164300",
         "from,to,amount,bic\n1,NL91ABNA0417164300,5,",
         "from,to,amount,id\n1,2,5,INV-1",
+        "from,to,amount,id\n1,2,5,4711",
     ] {
         assert_eq!(meaning(text).len(), 1, "{text}");
     }
-    for text in
-        ["to,amount,from\n2,5,10", "from,to,amount,bic\n1,2,5,", "from,to,amount,bic\n1,2,5"]
-    {
+    for text in [
+        "to,amount,from\n2,5,10",
+        "from,to,amount,id\n1,2,5,7f0c1a52-3b",
+        "from,to,amount,bic\n1,2,5,",
+        "from,to,amount,bic\n1,2,5",
+    ] {
         assert_refused(text, "line 2: the file may be cut short");
         assert_eq!(meaning(format!("{text}\n")).len(), 1, "{text}");
     }

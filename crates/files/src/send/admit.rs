@@ -57,7 +57,7 @@ impl Run<'_> {
     }
 
     /// Whether the file may follow the `last` version of its name. If so, whether an earlier release paid all of it.
-    async fn judge(&self, last: Option<&Version>) -> Result<Result<bool, Doubt>, SendError> {
+    async fn judge(&mut self, last: Option<&Version>) -> Result<Result<bool, Doubt>, SendError> {
         let (file, items) = (self.file, &self.file.items);
         if let Some(last) = last.filter(|it| !it.content.begins(items)) {
             let may_be_anothers = file.can_be_renamed()

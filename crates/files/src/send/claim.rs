@@ -121,6 +121,11 @@ pub(super) fn of_uetr(item: &Item) -> Option<Operation> {
     Some(claim(item.origin.id_without_uetr?, format!("uetr {}", item.id)))
 }
 
+/// The claim that the member names each CSV file from now on. Its first place shows when the member upgraded.
+pub(super) fn of_upgrade() -> Operation {
+    claim(PaymentId::from_name("upgraded\0names"), "files have names".into())
+}
+
 /// The name under which release 0.3.0 claimed the ids of a message's rows that are like this one.
 pub(super) fn likeness(file: &PaymentFile, item: &Item) -> Option<String> {
     let Item { action, origin, names, .. } = item;

@@ -14,8 +14,6 @@ use crate::{FileError, Item, ids::IdSource};
 
 /// So many rows are sought. It is as many as release 0.3.0 claimed the ids of.
 const PROBES_MAX: usize = 32;
-const MONTHS: &str =
-    "january february march april may june july august september october november december";
 
 /// What the ledger shows of an unclaimed name.
 pub(super) enum Past {
@@ -28,7 +26,7 @@ pub(super) enum Past {
 }
 
 impl Run<'_> {
-    pub(super) async fn past(&self) -> Result<Past, SendError> {
+    pub(super) async fn past(&mut self) -> Result<Past, SendError> {
         let (file, items) = (self.file, &self.file.items);
         let made = (0..items.len()).filter(|at| items[*at].origin.source.is_made());
         let paid = self.find_all(self.ids_of(made.take(PROBES_MAX))).await?;
@@ -45,14 +43,15 @@ impl Run<'_> {
             return Ok(Past::Unknown);
         }
         let (newest, _) = self.client.header(None).await?;
+        if file.is_csv() && self.may_have_had_no_name(newest.next_rules).await? {
+            return Ok(Past::Unknown);
+        }
         let is_old = match (newest.next_rules, file.is_csv()) {
             (RulesVersion::V1 | RulesVersion::V2, _) => true,
-            (RulesVersion::V3, true) => {
-                self.may_have_had_no_name().await?
-                    || self.predates(RulesVersion::V3, newest.height).await?
+            (RulesVersion::V3, _) | (_, false) => {
+                self.predates(RulesVersion::V3, newest.height).await?
             }
             (_, true) => self.predates(RulesVersion::V4, newest.height).await?,
-            (_, false) => self.predates(RulesVersion::V3, newest.height).await?,
         };
         Ok(if is_old { Past::Unknown } else { Past::Unsent })
     }
@@ -84,11 +83,27 @@ impl Run<'_> {
         firsts.into_iter().map(PaymentId).enumerate().collect()
     }
 
-    /// Whether CSV with ids may have been sent without a name. Until rules 4 are active, no date rules that out.
-    async fn may_have_had_no_name(&self) -> Result<bool, Error> {
+    /// Whether CSV with ids may have been sent without a name, before the member upgraded its command.
+    async fn may_have_had_no_name(&mut self, rules: RulesVersion) -> Result<bool, Error> {
         let items = &self.file.items;
-        Ok(items.iter().any(may_be_respelt)
-            || !self.find_many(self.ids_of(0..items.len()), false).await?.is_empty())
+        if items.iter().all(|it| it.origin.source.is_made()) {
+            return Ok(false);
+        }
+        let upgraded = match self.try_claim(claim::of_upgrade()).await {
+            Ok(Some(place)) => place,
+            // All that is retained is newer.
+            Ok(None) | Err(Error::TooOld) => return Ok(false),
+            Err(error) => return Err(error),
+        };
+        // From rules 4 on, their activation dates the file instead.
+        if rules < RulesVersion::V4
+            && items.iter().any(may_be_respelt)
+            && self.file.created <= Some(age::time_of(self.client, Some(upgraded.height)).await?)
+        {
+            return Ok(true);
+        }
+        let found = self.find_many(self.ids_of(0..items.len()), false).await?;
+        Ok(found.values().any(|it| it.decision.place < upgraded))
     }
 
     /// Whether the file was made before the last retained block of older rules than these.
@@ -127,15 +142,15 @@ impl Run<'_> {
     }
 }
 
-/// Whether a spreadsheet or an encoding may have made this row's id out of another, as `7` out of `007`.
+/// Whether this row's id has a form in which spreadsheets and encodings write others: `7`, `Okt 27`, `TRUE` or `M?ller`.
 fn may_be_respelt(item: &Item) -> bool {
     let IdSource::Column(text) = &item.origin.source else { return false };
-    let lower = text.to_ascii_lowercase();
-    let mut words = lower.split(|it: char| !it.is_ascii_alphabetic()).filter(|it| !it.is_empty());
-    let is_of_a_value = |word: &str| {
-        ["true", "false"].contains(&word)
-            || word.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(word))
-            || ["e", "am", "pm"].contains(&word) && !lower.starts_with(word)
+    let words = text.split(|it: char| !it.is_ascii_alphabetic()).filter(|it| !it.is_empty());
+    let has_day_or_year = text.split(|it: char| !it.is_ascii_digit()).any(|it| it.len() == 2);
+    let is_a_value = match Vec::from_iter(words)[..] {
+        [] | ["TRUE" | "FALSE" | "AM" | "PM"] => true,
+        [month] => has_day_or_year && month.len() >= 3 && month.contains(char::is_lowercase),
+        _ => false,
     };
-    !text.is_ascii() || text.contains('?') || words.all(is_of_a_value)
+    is_a_value || !text.is_ascii() || text.contains('?')
 }
