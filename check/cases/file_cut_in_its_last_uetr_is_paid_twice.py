@@ -10,6 +10,8 @@ import uuid
 from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
+# An id that was paid before a member's first file would make that file old.
+office.sent("earlier.csv", "from,to,amount,id\n101,203,1.00,INV-1\n", 1)
 first, last = uuid.uuid4(), uuid.uuid4()
 table = f"from,to,amount,id\n101,201,1.00,{first}\n101,202,2.00,{last}"
 office.run(f"transfer --from 101 --to 202 --amount 200 --id {last}", 1)

@@ -17,3 +17,4 @@ The reasons are in [names](../../decisions/names-of-files.md) and [totals](../..
 | Unit tests of titles, split amounts and cuts, and two rows of the genesis test | They tested guesses that are deleted | New ones demand that the total refuse such rows, and that their twins be read |
 | `claims.txt` | Four claims that are no longer made have gone, but for the id of one that is still read | The other lines are unchanged, and so is `ids.txt` |
 | `a_row_is_not_shifted_onto_an_id…` | The rest is paid only with `--late` | The shifted file is refused even with it |
+| `file_cut_in_its_last_uetr_is_paid_twice` | Its member first sends another file | Its id was otherwise paid before the member's upgrade, which refused the sound twin as old |

@@ -28,11 +28,10 @@ pub(super) fn read(
     let (mut items, mut ids) = (Vec::new(), IdMaker::default());
     let (mut points, mut open_row) = (Points::default(), None);
     kestrel_sheet::read(text.as_bytes(), &COLUMNS, |row| {
-        // A split before the amount changes the total.
-        row.check_unshifted(
-            row.columns().skip_while(|it| *it != "amount"),
-            &["from", "to", "bic"],
-        )?;
+        // A split before the amount changes the total, and a BIC in the last column has nowhere to move to.
+        let has_last_bic = row.columns().last() == Some("bic");
+        let guarded: &[_] = if has_last_bic { &["from", "to"] } else { &["from", "to", "bic"] };
+        row.check_unshifted(row.columns().skip_while(|it| *it != "amount"), guarded)?;
         let item = payment(&row, directory, terms, &mut ids);
         items.push(item.map_err(|why| FileError::at(row.line, why))?);
         open_row = (may_name_other_accounts(&row) || may_have_lost_a_uuid(&row, &items))
