@@ -108,7 +108,7 @@ impl Run<'_> {
 
     /// Whether the file was made before the last retained block of older rules than these.
     async fn predates(&self, rules: RulesVersion, newest: Height) -> Result<bool, SendError> {
-        let (mut low, mut high) = (self.since.0 + 1, newest.0 + 1);
+        let (mut low, mut high) = (self.since.next().0, newest.next().0);
         // A ledger that has never had older rules shows that at once.
         let mut next = low;
         while low < high {
