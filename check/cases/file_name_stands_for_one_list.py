@@ -46,6 +46,13 @@ runs = [(first, ""), (second, ""), (second, "--message-id a"), (second, "--messa
 codes = [office.send("file", message, 1, options)[0] for message, options in runs]
 faults.append((codes, office.gained(203)) != ([0, 4, 0, 4, 4], 200) and f"two customers' messages exit with {codes}")
 
+# A bank's message that has lost its first payer, and whose UETRs are drawn again, is no other customer's.
+codes = []
+for payers, options in ((101, 102), ""), ((102,), ""), ((102,), "--message-id other"):
+    rows = [interbank(tag("UETR", uuid.uuid4()), "1.00", payer, 1, 205, 2) for payer in payers]
+    codes.append(office.send("file", pacs_008("OUT", rows), 1, f"--settle {options}")[0])
+faults.append((codes, office.gained(205)) != ([0, 4, 4], 200) and f"a bank's changed message exits with {codes}")
+
 with_uetr, told = tag("TxId", "T") + tag("UETR", uuid.uuid4()), []
 for nth, ids in enumerate([with_uetr, with_uetr, tag("TxId", "T"), tag("TxId", "T") + tag("UETR", uuid.uuid4())]):
     office.send("file", pacs_008(f"M{nth}", [interbank(ids, "1.00", 101, 1, 204, 2)]), 1, "--settle --report r.xml")

@@ -165,9 +165,12 @@ impl PaymentFile {
         self.format == "csv"
     }
 
-    /// Whether it is a message of payments, whose `MsgId` a customer may have chosen.
+    /// Whether a customer chose its `MsgId`, or its payments' ids would change with another. A bank gives any other
+    /// message a new `MsgId` itself.
     pub(crate) fn can_be_renamed(&self) -> bool {
-        !self.is_csv() && self.items.iter().all(|it| matches!(it.action, Action::Pay { .. }))
+        self.format.starts_with("pain.001")
+            || self.format.starts_with("pacs.008")
+                && self.items.iter().all(|it| it.origin.source.is_made())
     }
 }
 

@@ -85,10 +85,12 @@ impl Run<'_> {
         })
     }
 
-    /// Whether the message's own `MsgId` is claimed, and only for other payers.
+    /// Whether the message may be renamed: its own `MsgId` is claimed, and only for other payers.
     async fn is_message_id_anothers(&self) -> Result<bool, Error> {
         let rivals = self.versions(self.file.message_id.as_deref().unwrap_or_default()).await?;
-        Ok(!rivals.is_empty() && !rivals.iter().any(|it| it.content.has_payer_of(&self.file.items)))
+        Ok(self.file.can_be_renamed()
+            && !rivals.is_empty()
+            && !rivals.iter().any(|it| it.content.has_payer_of(&self.file.items)))
     }
 
     /// Claims the file as the `nth` version of its name, and returns the claim's place.
