@@ -23,7 +23,7 @@ run, ask, gained = desk.run, desk.ask, desk.gained
 shutil.copy(desk.dir / "cluster.toml", "founding.toml")
 paid, offered = uuid.uuid4(), uuid.uuid4()
 Path("wages.csv").write_text("from,to,amount\n101,401,0.02\n101,401,0.03\n")
-wages = f"file send wages.csv --message-id a {PATIENT}"
+wages = f"file send wages.csv --message-id a --total 0.05 {PATIENT}"
 dated_wages = f"{wages} --created {datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"
 repeated = [
     f"transfer --from 101 --to 201 --amount 1000 --id {paid} --client 9 --seq 1",

@@ -242,7 +242,7 @@ async fn a_lost_name_of_an_earlier_run_is_reported_once_and_then_paid() -> Resul
     assert_eq!(run(["a", "new"]).await?, [reported(), paid()]);
     assert_eq!(run(["a", "new"]).await?, [paid(), paid()]);
     assert_eq!(run(["b", "b"]).await?, [reported(), paid()]);
-    assert_eq!(received(&cluster, ReplicaId(2)).await?, 3);
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 3);
     Ok(())
 }
 
@@ -850,6 +850,9 @@ async fn a_payment_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
     );
     assert!(far.status(7, first, Freshness::Linearizable).await?.is_some());
 
+    let mut active = Logbook::open(&near, 7, path("active")).await?;
+    assert_eq!(pay_invoice(&mut active, "invoice").await, Err(Error::Recovered));
+    drop(active);
     for replica in [&near, &far] {
         assert!(matches!(
             Logbook::open(replica, 7, path("standby")).await,
