@@ -64,8 +64,9 @@ impl TryFrom<pb::Answer> for Answer {
         Ok(match answer.verdict() {
             Verdict::Conflict => Self::Conflict,
             Verdict::TooOld => Self::TooOld,
-            // A gateway of release 0.3.0 calls this a refusal.
-            _ if answer.refusal() == pb::Refusal::UnknownOffer => Self::NoOffer,
+            Verdict::HistoryMissing if answer.refusal() == pb::Refusal::UnknownOffer => {
+                Self::NoOffer
+            }
             Verdict::HistoryMissing => Self::HistoryMissing,
             Verdict::OverBound => Self::OverBound,
             Verdict::KeyRevoked => Self::KeyRevoked,

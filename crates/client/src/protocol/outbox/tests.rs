@@ -235,8 +235,12 @@ fn a_retry_keeps_the_timeline_of_its_first_send_although_batches_are_merged() {
 fn an_answer_that_finds_no_offer_ends_at_once_and_undecided() {
     let mut bench = Bench::new(100);
     let operation = Operation::Accept { payer: MemberId(1), id: PaymentId([1; 16]) };
-    bench.inbox.push(bench.now, &bench.sink, 0.into(), (Request { seq: Seq(0), operation }, 0));
-    let id = bench.flush(0, HERE)[0].0;
-    assert!(!bench.answer(id, &[Answer::NoOffer])[0].1);
-    assert!(bench.outbox.is_empty());
+    let refused = Outcome::Refused(kestrel_types::Refusal::UnknownOffer);
+    for answer in [Answer::NoOffer, Answer::Final(refused, PLACE)] {
+        let request = Request { seq: Seq(0), operation: operation.clone() };
+        bench.inbox.push(bench.now, &bench.sink, 0.into(), (request, 0));
+        let id = bench.flush(0, HERE)[0].0;
+        assert!(!bench.answer(id, &[answer])[0].1);
+        assert!(bench.outbox.is_empty());
+    }
 }
