@@ -95,6 +95,8 @@ pub struct Traffic {
     offers: Vec<(MemberId, PaymentId, MemberId)>,
     /// The last retirement, which is sometimes repeated.
     retirement: Option<Admin>,
+    /// Below this height, one voter lacks rules 4.
+    pub upgraded_at: Height,
 }
 
 impl Traffic {
@@ -110,6 +112,7 @@ impl Traffic {
             holds: Vec::new(),
             offers: Vec::new(),
             retirement: None,
+            upgraded_at: Height(0),
         }
     }
 
@@ -178,16 +181,22 @@ impl Traffic {
                 *bytes[32..].choose_mut(&mut self.random).expect("not empty") = self.random.random()
             }
             // Damage could name rules that nobody knows, so only sound blocks attest any.
-            2..8 => return attested_block(height, Timestamp(time), &self.support(), &batches),
+            2..8 => {
+                return attested_block(height, Timestamp(time), &self.support(height), &batches);
+            }
             _ => {}
         }
         Block { id, bytes: bytes.into() }
     }
 
-    fn support(&mut self) -> Support {
+    fn support(&mut self, height: Height) -> Support {
         let (old, new) = (Some(RulesSet::RELEASED), Some(RulesSet::KNOWN));
         let one = |_| [None, old, new, new, new, new, new, new][self.random.random_range(0..8)];
-        Support((0..3).map(one).collect())
+        let mut sets = Vec::from_iter((0..3).map(one));
+        if height < self.upgraded_at {
+            sets[0] = Some(RulesSet { newest: RulesVersion::V3, has_trial: false });
+        }
+        Support(sets)
     }
 
     fn batch(&mut self) -> Batch {

@@ -141,6 +141,8 @@ marks! {
     ActivationRefused,
     /// One did.
     RulesActivated,
+    /// Rules 2 ended with no activation, since every voter had been upgraded.
+    OldRulesEnded,
     /// A replica stopped at a block that activates rules that it lacks.
     NewerRulesInBlock,
     /// A replica stopped at a peer's snapshot under such rules.

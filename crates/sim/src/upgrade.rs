@@ -146,8 +146,11 @@ impl World {
     ) -> Checked {
         self.upgrade.stops.push((replica, needed.height.previous()));
         let first = self.upgrade.first;
-        let Upgrade { rng, installed, running, activation_was_sent, .. } = &mut self.upgrade;
-        let has_reason = *activation_was_sent && running[replica.index()] == first;
+        let Upgrade { rng, installed, running, ever_ran, activation_was_sent, .. } =
+            &mut self.upgrade;
+        let may_have_ended = first == RulesVersion::V2 && ever_ran.contains(&NEW);
+        let has_reason =
+            (*activation_was_sent || may_have_ended) && running[replica.index()] == first;
         ensure!(has_reason, KeepsRunning, "replica {replica} asked for an upgrade needlessly");
         if self.nemesis.is_retired() || rng.chance(0.3) {
             installed[replica.index()] = NEW;
@@ -195,7 +198,7 @@ impl World {
     }
 
     /// Rules change only by an activation, and that settles only if each replica that it does not
-    /// leave out has run the new release.
+    /// leave out has run the new release. Rules 2 also end once all voters are known to run it.
     pub(crate) fn check_activations(&mut self, executed: &Executed) -> Checked {
         let Executed { body, effects, header, .. } = executed;
         let mut expected = header.rules;
@@ -213,6 +216,17 @@ impl World {
             ensure!(is_ready, OneOrder, "{:?} activated rules too soon", header.id());
             self.marks.hit(Mark::RulesActivated);
             expected = *rules;
+        }
+        let sets = &body.support.0;
+        if expected == RulesVersion::V2
+            && !sets.is_empty()
+            && sets.iter().all(|it| *it == Some(RulesSet::KNOWN))
+        {
+            let voters = self.chain.voters_of(header.epoch);
+            let is_ready = voters.iter().all(|id| self.upgrade.ever_ran[id.index()] == NEW);
+            ensure!(is_ready, OneOrder, "{:?} ended rules 2 too soon", header.id());
+            self.marks.hit(Mark::OldRulesEnded);
+            expected = RulesVersion::V3;
         }
         ensure!(header.next_rules == expected, OneOrder, "the rules are wrong after {header:?}");
         Ok(())

@@ -19,7 +19,7 @@ fn two_thousand_seeds_keep_every_promise() {
 fn a_thousand_seeds_that_begin_under_rules_2_keep_every_promise() {
     let tally = run_each(0..1000, |seed| run_seed_from_rules_2(seed, false), |_| {});
     failing::assert_as_listed("rules-2", 0..1000, &tally.failures);
-    for wanted in [Mark::RulesActivated, Mark::PaymentIdTooOld] {
+    for wanted in [Mark::RulesActivated, Mark::OldRulesEnded, Mark::PaymentIdTooOld] {
         assert!(
             tally.marks.counts().any(|(mark, count)| mark == wanted && count > 0),
             "{wanted:?}"

@@ -38,7 +38,7 @@ impl Operation {
 }
 
 impl Block {
-    /// The bytes of a block with the same times, and with the batches that this one could record, except
+    /// The bytes of a block with the same times, and with the batches that this one could record under its `rules`, except
     /// those that rely on a key which is `revoked` above a lower height.
     ///
     /// Members may have been told this block's `effects`, and have replaced what did not settle. So each batch
@@ -47,7 +47,7 @@ impl Block {
     /// `left_out` gathers the payments that the cut has dropped so far. Their returns are refused.
     pub fn copy_without(
         &self,
-        cluster: ClusterId,
+        (cluster, rules): (ClusterId, RulesVersion),
         revoked: &[(Identity, Height)],
         effects: &[Effect],
         left_out: &mut BTreeSet<(MemberId, PaymentId)>,
@@ -55,11 +55,10 @@ impl Block {
         if self.bytes.is_empty() {
             return Bytes::new();
         }
-        let rules = RulesVersion::NEWEST;
         let (body, required) = (self.open(rules), self.id.required_timeline(cluster, rules));
         let revoked = revoked.iter().filter(|(_, above)| self.id.height > *above);
         let revoked = Vec::from_iter(revoked.map(|(key, _)| *key));
-        let (mut bytes, mut effects) = (Vec::new(), effects.iter());
+        let (mut parcels, mut bytes, mut effects) = (Vec::new(), Vec::new(), effects.iter());
         for mut batch in body.batches {
             let is_kept =
                 required.is_none_or(|it| it == batch.timeline) && !batch.relies_on(&revoked);
@@ -87,12 +86,19 @@ impl Block {
             }
             if is_kept {
                 codec::encode_into(&batch, &mut bytes);
+                // The cut may drop the activation of this batch's rules. Its parcel is then read no further.
+                if batch.rules_min() > RulesVersion::V3 {
+                    parcels.push(std::mem::take(&mut bytes));
+                }
             }
         }
+        parcels.push(bytes);
         // A gateway numbers its batches by their places in a parcel, so none may take this one for its own.
         let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
         let time = BlockTime { time: body.time, elapsed_us: body.elapsed_us };
-        Self::pack_with(time, &body.salt, &body.support, &[Parcel { ticket, bytes: bytes.into() }])
+        let parcels =
+            Vec::from_iter(parcels.into_iter().map(|it| Parcel { ticket, bytes: it.into() }));
+        Self::pack_with(time, &body.salt, &body.support, &parcels)
     }
 }
 
@@ -120,7 +126,7 @@ mod tests {
         };
         for _ in 0..2 {
             block.bytes = block.copy_without(
-                cluster,
+                (cluster, RulesVersion::V3),
                 &[(batches[0].sender(), Height(0)), (batches[1].sender(), Height(1))],
                 &[],
                 &mut BTreeSet::new(),

@@ -115,6 +115,15 @@ impl Support {
         counted.clone().count() >= quorum(self.0.len())
             && counted.all(|(set, _)| set.is_some_and(|set| set.contains(rules)))
     }
+
+    /// The oldest rules that may follow a block of `rules` with this list.
+    ///
+    /// Rules 2 end by themselves once every voter can run rules 4. No release before 0.4.0 could
+    /// attest that, so the blocks that those have certified keep their results.
+    pub fn rules_after(&self, rules: RulesVersion) -> RulesVersion {
+        let has_ended = rules == RulesVersion::V2 && self.allows(RulesVersion::V4, &[]);
+        if has_ended { RulesVersion::V3 } else { rules }
+    }
 }
 
 /// The ledger goes on under rules that this program cannot run. Nothing is damaged.

@@ -60,7 +60,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STANDSTILL: Duration = Duration::from_secs(1);
 
 const VOTERS_CHANGED: &str = "\n\nThe best log ended in a change of the voters, which has now taken effect. \
-    The new voters are closed too, though any of release 0.2.0 was open for a moment. After `kestrel open`, run that \
+    The new voters are closed too. After `kestrel open`, run that \
     `kestrel roster change` again, to update the profile.";
 const UNCLOSED: &str = "the ledger is recovered. But if its best log ended in a change of the voters, the new \
     ones may be open to members";
@@ -96,7 +96,6 @@ pub(crate) struct Args {
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<uncertified::NamedKey>,
     /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` in --dir lists.
-    /// Before rules 3, this gives up the first block that holds one, and all after it.
     #[arg(long, conflicts_with = "keep")]
     cut: bool,
     /// Execute the uncertified requests of the revoked keys all the same.
@@ -281,6 +280,12 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
         revocations::name(&Vec::from_iter(uncertified.revoked.iter().map(|(key, _)| *key))),
         uncertified.text(best, true).trim_end()
     );
+    let others = uncertified.cut_after().map_or(0, |kept| uncertified.others_after(kept));
+    ensure!(
+        !args.cut || others == 0 || best.rules.can_cut_by_key(),
+        "this ledger is on rules 2, whose cut cannot keep other keys' requests, so {effect}\n\n{}",
+        uncertified.text(best, true).trim_end()
+    );
     Ok(())
 }
 
@@ -390,7 +395,7 @@ impl Replicas {
             incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
             cut_through: cut_after.map(|_| best.log_end),
             read_after: None,
-            cut_only: (cut_after.is_some() && best.can_cut_by_key).then_some(revoked),
+            cut_only: (cut_after.is_some() && best.rules.can_cut_by_key()).then_some(revoked),
         })
     }
 
@@ -594,7 +599,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         },
         final_term: header.term,
         final_epoch: header.epoch,
-        can_cut_by_key: header.next_rules.can_cut_by_key(),
+        rules: header.next_rules,
         final_height: header.height,
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,

@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_server::name_replicas;
 use kestrel_types::{
-    BlockId, ClusterId, Epoch, Height, Incarnation, KeyId, ReplicaId, Term, Timeline, Timestamp,
-    quorum,
+    BlockId, ClusterId, Epoch, Height, Incarnation, KeyId, ReplicaId, RulesVersion, Term, Timeline,
+    Timestamp, quorum,
 };
 
 /// One replica's account of its disk.
@@ -31,8 +31,8 @@ pub(super) struct Disk {
     pub(super) certified: BlockId,
     pub(super) final_term: Term,
     pub(super) final_epoch: Epoch,
-    /// Whether its rules let a cut keep the requests of other keys.
-    pub(super) can_cut_by_key: bool,
+    /// Those of the block after its last final one.
+    pub(super) rules: RulesVersion,
     pub(super) final_height: Height,
     pub(super) final_time: Timestamp,
     pub(super) history_missing_blocks: u64,

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_types::{
-    Batch, Block, BlockId, Digest, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder,
-    Request, RulesVersion, Term, quorum,
+    Batch, Block, BlockId, Credential, Digest, Height, Identity, Incarnation, KeyId, MemberId,
+    RecoveryOrder, Request, Term, quorum,
 };
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -94,7 +94,7 @@ impl Replicas {
         let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
         let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
         let mut known_final = known_final(&list.final_blocks()?, best);
-        let mut tail = Vec::new();
+        let (mut tail, mut added, mut rules) = (Vec::new(), Vec::new(), best.rules);
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
         while parent < best.log_end {
             let blocks = self.blocks_after(best, parent).await?;
@@ -105,14 +105,12 @@ impl Replicas {
                 if is_inserted && best.cut_after().is_some() && block.id.height <= known_final {
                     known_final = known_final.next();
                 }
+                let body = block.open(rules);
+                rules = body.rules_after_max(rules);
+                added.extend(body.requests().filter_map(|(_, it)| added_by(&it.operation)));
                 if block.id.height > certified {
-                    batches.extend(
-                        block.open(RulesVersion::NEWEST).batches.into_iter().map(|batch| Ordered {
-                            parent,
-                            batch,
-                            is_revoked: false,
-                        }),
-                    );
+                    let ordered = |batch| Ordered { parent, batch, is_revoked: false };
+                    batches.extend(body.batches.into_iter().map(ordered));
                 }
                 parent = block.id;
             }
@@ -138,7 +136,7 @@ impl Replicas {
         if args.cut && batches.iter().any(|it| it.is_revoked) {
             self.ensure_no_rivals(disks, best, &tail).await?;
         }
-        named.extend(self.identify(&by_id, best, &tail).await?);
+        named.extend(self.identify(&by_id, best, &added).await?);
         Ok(Uncertified { batches, revoked, named })
     }
 
@@ -163,24 +161,20 @@ impl Replicas {
         Ok(())
     }
 
-    /// The keys that have these ids in a disk's final state, or else get them in the `tail` of its log.
+    /// The keys that have these ids in a disk's final state, or else are `added` by the rest of its log.
     async fn identify(
         &self,
         ids: &[Identity],
         disk: &Disk,
-        tail: &[Block],
+        added: &[(Identity, Credential)],
     ) -> Result<Vec<ExactKey>> {
         let stored = ids.iter().zip(self.stored_keys(disk.replica, ids).await?);
         let mut keys = Vec::from_iter(stored.filter_map(|(&id, it)| {
             Some(ExactKey { id, fingerprint: Digest(it.fingerprint[..].try_into().ok()?) })
         }));
         let absent = Vec::from_iter(ids.iter().filter(|id| keys.iter().all(|it| it.id != **id)));
-        if !absent.is_empty() {
-            let batches = tail.iter().flat_map(|it| it.open(RulesVersion::NEWEST).batches);
-            let added = batches.flat_map(|it| it.requests).filter_map(|it| added_by(&it.operation));
-            let added = added.filter(|(id, _)| absent.contains(&id));
-            keys.extend(added.map(|(id, it)| ExactKey { id, fingerprint: it.fingerprint() }));
-        }
+        let added = added.iter().filter(|(id, _)| absent.contains(&id));
+        keys.extend(added.map(|&(id, it)| ExactKey { id, fingerprint: it.fingerprint() }));
         Ok(keys)
     }
 
@@ -249,6 +243,12 @@ impl Uncertified {
         self.batches.iter().find(|it| it.is_revoked).map(|it| it.parent)
     }
 
+    /// How many requests of other keys follow this block.
+    pub(super) fn others_after(&self, kept: BlockId) -> usize {
+        let others = self.batches.iter().filter(|it| it.parent >= kept && !it.is_revoked);
+        others.map(|it| it.batch.requests.len()).sum()
+    }
+
     fn revoked_requests(&self) -> impl Iterator<Item = (Height, &Batch, &Request)> {
         self.batches.iter().filter(|it| it.is_revoked).flat_map(
             |Ordered { parent, batch, .. }| {
@@ -307,18 +307,23 @@ impl Uncertified {
         if let more @ 1.. = requests.count() {
             lines += &format!("\n  and {more} more, which --json lists");
         }
-        let others = self.batches.iter().filter(|it| it.parent >= kept && !it.is_revoked);
-        let others: usize = others.map(|it| it.batch.requests.len()).sum();
-        let cut = match best.can_cut_by_key {
-            true => format!(
+        let others = self.others_after(kept);
+        let cut = if best.rules.can_cut_by_key() {
+            format!(
                 "leaves them out, and keeps the {others} requests of other keys beside and after them. Those \
                  that were refused stay refused. One that needed what is left out, such as its money, is refused now."
-            ),
-            false => format!(
-                "gives up every block above height {}, which also holds {others} requests of other keys. \
-                 Members may have been told that those had settled, and must send them again.",
+            )
+        } else if others == 0 {
+            format!(
+                "gives up every block above height {}. No other key has a request there.",
                 kept.height
-            ),
+            )
+        } else {
+            format!(
+                "is refused: under rules 2 it would also give up {others} requests of other keys, which may have \
+                 been acknowledged. After --keep the cluster is still closed to members, so you can freeze the \
+                 accounts that were paid before `kestrel open`."
+            )
         };
         format!(
             "These were sent or approved with a revoked key:\n{lines}\n\n--keep executes them. --cut {cut} \

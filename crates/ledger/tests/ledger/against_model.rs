@@ -65,10 +65,15 @@ proptest! {
         }
     }
 
-    /// The traffic activates rules 3 in some of these histories.
+    /// Rules 2 end in most of these histories, and the traffic activates newer rules in some.
     #[test]
-    fn a_ledger_that_begins_under_rules_2_agrees_with_the_model(seed: u64) {
-        let (mut traffic, mut ledger, mut model) = start_under(RulesVersion::V2, seed, SMALL, 1);
+    fn a_ledger_that_begins_under_older_rules_agrees_with_the_model(
+        seed: u64,
+        rules in 2..RulesVersion::NEWEST.0,
+        upgraded_at in 0..80_u64,
+    ) {
+        let (mut traffic, mut ledger, mut model) = start_under(RulesVersion(rules), seed, SMALL, 1);
+        traffic.upgraded_at = Height(upgraded_at);
         extend(&mut traffic, &mut ledger, 60).iter().for_each(|executed| model.check(executed));
     }
 }

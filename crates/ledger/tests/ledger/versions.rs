@@ -4,7 +4,7 @@ use kestrel_ledger::Ledger;
 use kestrel_model::attested_block;
 use kestrel_types::*;
 
-use crate::{SMALL, start};
+use crate::{SMALL, start, start_under};
 
 const OLD: RulesVersion = RulesVersion::NEWEST;
 const NEW: RulesVersion = RulesVersion::TRIAL;
@@ -61,6 +61,32 @@ fn new_rules_start_with_the_block_after_their_activation() {
 
     ledger.rollback(Height(1));
     assert_eq!(ledger.tip().next_rules, OLD, "an activation is undone with its block");
+}
+
+#[test]
+fn rules_2_end_once_every_voter_can_run_rules_4() {
+    let set = |newest, has_trial| Some(RulesSet { newest: RulesVersion(newest), has_trial });
+    let (previous, this) = (set(3, false), set(4, false));
+    for (rules, support, activates, expected) in [
+        (2, vec![this, this, this], None, 3),
+        (2, vec![this, this, set(5, false)], None, 3),
+        (2, vec![this, this, this], Some(3), 3),
+        (2, vec![this, this, this], Some(4), 4),
+        (2, vec![this, this, previous], None, 2),
+        (2, vec![this, this, set(3, true)], None, 2),
+        (2, vec![this, this, None], None, 2),
+        (2, vec![], None, 2),
+        (3, vec![this, this, this], None, 3),
+    ] {
+        let (mut ledger, support) =
+            (start_under(RulesVersion(rules), 0, SMALL, 1).1, Support(support));
+        let requests = Vec::from_iter(activates.map(|it| activate(RulesVersion(it))));
+        let block = attested_block(Height(1), Timestamp(0), &support, &[batch(0, &requests)]);
+        let executed = ledger.execute(&[block]).remove(0);
+        let Header { rules: own, next_rules, .. } = executed.header;
+        assert_eq!((own.0, next_rules.0), (rules, expected), "{support:?}");
+        assert!(executed.effects.iter().all(|it| *it == SETTLED));
+    }
 }
 
 #[test]

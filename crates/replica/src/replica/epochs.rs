@@ -400,14 +400,13 @@ pub(super) fn readiness(
     readiness
 }
 
-/// Whether a block that is not final activates new rules, or has yet to be executed and asks to.
+/// Whether a block that is not final activates new rules, or has yet to be executed and may.
 fn may_change_rules(chain: &Chain) -> bool {
     let rules = chain.final_header().next_rules;
-    let activates = |operation: &Operation| matches!(operation.inner(), Operation::Admin(it) if matches!(**it, Admin::ActivateRules { .. }));
     chain.header(chain.executed()).is_some_and(|it| it.next_rules != rules)
         || chain
             .blocks_after(chain.executed())
-            .any(|block| block.open(rules).requests().any(|(_, it)| activates(&it.operation)))
+            .any(|block| block.open(rules).rules_after_max(rules) > rules)
 }
 
 /// The present voters, and the replicas that say that they are ready. `own` is this replica's word.

@@ -189,7 +189,10 @@ impl Replica {
             replacements.extend(chain.blocks_after(kept.height).map(|block| {
                 let result = results.get(block.id.height.above(header.height.next()) as usize);
                 let effects = result.map_or(&[][..], |it| &it.effects);
-                block.copy_without(header.cluster, revoked, effects, &mut left_out)
+                // A block that was not executed follows the last that was.
+                let last = results.last().map_or(header, |it| &it.header);
+                let rules = result.map_or(last.next_rules, |it| it.header.rules);
+                block.copy_without((header.cluster, rules), revoked, effects, &mut left_out)
             }));
         }
         for (height, bytes) in (kept.height.next().0..).map(Height).zip(replacements) {
