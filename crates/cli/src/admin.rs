@@ -22,16 +22,12 @@ pub(crate) struct Overview {
 #[derive(Deserialize)]
 struct OverviewText {
     cluster: String,
-    #[serde(default)]
     epoch: Epoch,
     /// Whether the replica that was asked has been shut out, so that all the others look dead to it.
-    #[serde(default)]
     is_dropped: bool,
-    /// Absent from release 0.1.0, whose ids count from zero.
-    voters: Option<Vec<ReplicaId>>,
+    voters: Vec<ReplicaId>,
     /// One for each voter; `None` for a replica that the one asked cannot reach.
     reports: Vec<Option<Report>>,
-    #[serde(default)]
     observers: Vec<ObserverReport>,
 }
 
@@ -60,7 +56,6 @@ impl Port {
         };
         let OverviewText { cluster, epoch, is_dropped, voters, reports, observers } =
             ask().with_context(|| format!("no replica answers at {address}"))?;
-        let voters = voters.unwrap_or_else(|| (0..u8::MAX).map(ReplicaId).collect());
         let reports = Vec::from_iter(voters.into_iter().zip(reports)).try_into()?;
         let overview = Overview { cluster, epoch, reports, observers };
         let is_ours = expected.is_none_or(|ours| ours.0.to_string() == overview.cluster);

@@ -101,7 +101,7 @@ pub(crate) struct Site {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let (oldest, newest) = (RulesVersion::V2, RulesVersion::NEWEST);
+    let (oldest, newest) = (RulesVersion::V3, RulesVersion::NEWEST);
     ensure!((oldest..=newest).contains(&args.rules), "--rules must be from {oldest} to {newest}");
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     let accounts = args.genesis.as_deref().map(read_accounts).transpose()?.unwrap_or_default();

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use kestrel_client::Client;
 use kestrel_types::{
     Admin, BlockId, ClusterId, Credential, Digest, Height, Identity, MemberId, MemberKey,
-    Operation, Role, Term, Timeline,
+    Operation, Role, Term,
 };
 use serde_json::Value;
 
@@ -35,8 +35,8 @@ impl From<&MemberKey> for ExactKey {
     }
 }
 
-/// One cluster's entries in a file whose lines are `CLUSTER FINGERPRINT MEMBER:KEY`, `final CLUSTER TERM:HEIGHT`, or
-/// `replaced CLUSTER TERM:HEIGHT FINGERPRINT MEMBER:KEY`.
+/// One cluster's entries in a file whose lines are `CLUSTER FINGERPRINT MEMBER:KEY` or `final CLUSTER TERM:HEIGHT`.
+/// Other lines are ignored.
 pub(crate) struct Revocations(pub(crate) PathBuf, pub(crate) ClusterId);
 
 impl Revocations {
@@ -64,33 +64,6 @@ impl Revocations {
     pub(crate) fn final_blocks(&self) -> Result<Vec<BlockId>> {
         let (lines, prefix) = (lists::read(&self.0)?, format!("final {} ", self.1.0));
         Ok(lines.iter().filter_map(|line| parse_block(line.strip_prefix(&prefix)?)).collect())
-    }
-
-    /// Records that the final block at this height gave the id of any listed key to another, the `new` one.
-    pub(crate) async fn add_replacement(
-        &self,
-        client: &Client,
-        new: ExactKey,
-        height: Height,
-    ) -> Result<()> {
-        let mut lost = self.read()?;
-        lost.retain(|it| it.id == new.id && *it != new);
-        if lost.is_empty() {
-            return Ok(());
-        }
-        let term = client.header(Some(height)).await?.0.term;
-        let line = |it| format!("replaced {} {}:{height} {}", self.1.0, term.0, entry(it));
-        lists::add(&self.0, lost.iter().map(line))
-    }
-
-    /// The listed keys whose ids belong to other keys in this timeline.
-    pub(crate) fn replaced_in(&self, timeline: &Timeline) -> Result<Vec<ExactKey>> {
-        let (lines, prefix) = (lists::read(&self.0)?, format!("replaced {} ", self.1.0));
-        let parse = |line: &String| {
-            let (block, key) = line.strip_prefix(&prefix)?.split_once(' ')?;
-            timeline.admits(parse_block(block)?).then_some(parse_entry(key)?)
-        };
-        Ok(lines.iter().filter_map(parse).collect())
     }
 
     /// Lists the final block at this height, and the last of each of the terms just before it.
@@ -185,26 +158,5 @@ pub(crate) fn revoked_by(operation: &Operation) -> Option<Identity> {
     match **admin {
         Admin::RevokeKey { member, key } => Some(Identity { member, key }),
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_replacement_counts_only_in_a_timeline_that_has_kept_it() -> Result<()> {
-        let dir = tempfile::tempdir()?;
-        let list = Revocations(dir.path().join("revocations"), ClusterId::default());
-        let key = ExactKey { id: parse_ids("1:2").unwrap(), fingerprint: Digest([7; 32]) };
-        list.add(&[key])?;
-        lists::add(&list.0, iter::once(format!("replaced {} 2:60 {}", list.1.0, entry(&key))))?;
-        assert_eq!(list.read()?, [key]);
-        for (kept, replaced) in [(60, vec![key]), (59, vec![])] {
-            let end = BlockId { term: Term(2), height: Height(kept) };
-            let timeline = Timeline::default().branch(end, end.term, 0).unwrap();
-            assert_eq!(list.replaced_in(&timeline)?, replaced);
-        }
-        Ok(())
     }
 }

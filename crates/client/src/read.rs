@@ -62,8 +62,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// What tells this key from any other that gets its id after a recovery or a restore. A replica of
-    /// release 0.2.0 gives none for a bearer key.
+    /// What tells this key from any other that gets its id after a recovery or a restore.
     pub fn fingerprint(&self, key: KeyId) -> Option<Digest> {
         let public = self.key_details.iter().filter_map(|it| Some((it.key, it.public_key?.0)));
         let mut all = public.chain(self.bearer_keys.iter().copied());

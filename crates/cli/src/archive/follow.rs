@@ -115,7 +115,7 @@ pub(crate) fn diagnose(address: &str, cluster: &str, diagnosis: &mut Diagnosis) 
     };
     let report = ask();
     let problems = match &report {
-        Ok(report) if report.cluster.is_some_and(|it| !it.0.to_string().starts_with(cluster)) => {
+        Ok(report) if !report.cluster.0.to_string().starts_with(cluster) => {
             vec![format!(
                 "The archiver at {address} follows another cluster. Name this cluster's own."
             )]

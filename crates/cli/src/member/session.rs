@@ -23,7 +23,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::{
     layout::{DEV_DIR, Layout},
     output::{note, show},
-    revocations::{ExactKey, Revocations, added_by, revoked_by},
+    revocations::{ExactKey, Revocations, revoked_by},
 };
 
 /// A wait longer than this is explained while it lasts.
@@ -263,25 +263,12 @@ impl Session {
     async fn exact_key(&self, id: Identity) -> Result<ExactKey> {
         let member = self.client.member(id.member, Freshness::Linearizable);
         let fingerprint = self.wait("the key's fingerprint", member).await?.fingerprint(id.key);
-        let fingerprint =
-            fingerprint.context("a replica of release 0.2.0 cannot identify the key")?;
+        let fingerprint = fingerprint.context("the member has no such key")?;
         Ok(ExactKey { id, fingerprint })
     }
 
-    /// Lists a revocation beside the profile, where a recovery or a restore that loses it will look. A new key
-    /// with the id of a listed one is recorded there too, since a replica of release 0.2.0 cannot tell the two apart.
+    /// Lists a revocation beside the profile, where a recovery or a restore that loses it will look.
     pub(super) async fn remember(&self, operation: &Operation, decision: Decision) {
-        if let Some((id, credential)) = added_by(operation)
-            && decision.outcome == Outcome::Settled
-        {
-            let new = ExactKey { id, fingerprint: credential.fingerprint() };
-            let add = self.revocations.add_replacement(&self.client, new, decision.place.height);
-            if let Err(error) = self.wait("the key's block", add).await {
-                note(format_args!(
-                    "the key was added, but cannot be told from a revoked one with its id: {error:#}"
-                ));
-            }
-        }
         let Some(id) = revoked_by(operation) else { return };
         let is_revoked = match decision.outcome {
             Outcome::Settled => true,

@@ -22,11 +22,10 @@ impl Replicas {
     pub(super) async fn report_lost_revocations(
         &self,
         layout: &Layout,
-        key: Option<&Path>,
         summary: &mut Value,
         text: &mut String,
     ) {
-        match self.revived_keys(layout, key, Instant::now() + CALL_TIMEOUT).await {
+        match self.revived_keys(layout, Instant::now() + CALL_TIMEOUT).await {
             Ok(revived) => report_lost(&ids(&revived), summary, text),
             Err(error) => {
                 summary["revocations_error"] = format!("{error:#}").into();
@@ -46,7 +45,7 @@ impl Replicas {
         deadline: Instant,
     ) -> Result<Vec<Identity>> {
         let path = layout.revocations();
-        let revived = self.revived_keys(layout, key, deadline).await.with_context(|| {
+        let revived = self.revived_keys(layout, deadline).await.with_context(|| {
             format!(
                 "cannot check that each key in {} is still revoked, so nothing was opened",
                 path.display()
@@ -84,31 +83,13 @@ impl Replicas {
         })
     }
 
-    /// The listed keys that may be in force.
-    async fn revived_keys(
-        &self,
-        layout: &Layout,
-        key: Option<&Path>,
-        deadline: Instant,
-    ) -> Result<Vec<ExactKey>> {
-        let list = Revocations(layout.revocations(), self.profile.cluster);
-        let mut listed = list.read()?;
+    /// The listed keys that are in force.
+    async fn revived_keys(&self, layout: &Layout, deadline: Instant) -> Result<Vec<ExactKey>> {
+        let listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
         if listed.is_empty() {
             return Ok(listed);
         }
         let standings = self.present_standings(&listed, deadline).await?;
-        if standings.iter().any(|(_, it)| *it == KeyStanding::Unknown) {
-            if let Some(timeline) = self.serving_timeline().await {
-                let replaced = list.replaced_in(&timeline)?;
-                listed.retain(|it| !replaced.contains(it));
-            }
-            let ask = async {
-                in_force(&self.honoured_client(layout, key, deadline).await?, &listed).await
-            };
-            return ask.await.context(
-                "a replica of release 0.2.0 tells only the key that the closed cluster honours, which --key names",
-            );
-        }
         let revived = standings.into_iter().filter(|(_, it)| *it == KeyStanding::InForce);
         Ok(revived.map(|(key, _)| key).collect())
     }
@@ -150,7 +131,6 @@ fn ids(keys: &[ExactKey]) -> Vec<Identity> {
     keys.iter().map(|it| it.id).collect()
 }
 
-/// A bearer key that a replica of release 0.2.0 cannot identify is taken for the listed one.
 async fn in_force(client: &Client, keys: &[ExactKey]) -> Result<Vec<ExactKey>> {
     let mut found = Vec::new();
     for &ExactKey { id, fingerprint } in keys {
@@ -158,7 +138,7 @@ async fn in_force(client: &Client, keys: &[ExactKey]) -> Result<Vec<ExactKey>> {
             Err(Error::NotFound(_)) => continue,
             member => member?,
         };
-        let is_same = member.fingerprint(id.key).is_none_or(|it| it == fingerprint);
+        let is_same = member.fingerprint(id.key) == Some(fingerprint);
         let is_in_force = member.keys.contains(&id.key) || member.archiver_keys.contains(&id.key);
         found.extend((is_same && is_in_force).then_some(ExactKey { id, fingerprint }));
     }

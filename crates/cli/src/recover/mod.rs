@@ -233,9 +233,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             text +=
                 &format!("\n\nThe closed cluster may honour no key of the operator's: {error:#}.");
         }
-        replicas
-            .report_lost_revocations(&layout, args.key.as_deref(), &mut summary, &mut text)
-            .await;
+        replicas.report_lost_revocations(&layout, &mut summary, &mut text).await;
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))

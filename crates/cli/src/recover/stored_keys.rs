@@ -15,8 +15,6 @@ pub(super) enum KeyStanding {
     Void,
     /// No key has its id yet.
     Absent,
-    /// The replica is of release 0.2.0, and does not say.
-    Unknown,
 }
 
 impl Replicas {
@@ -46,22 +44,21 @@ impl Replicas {
         keys: &[ExactKey],
     ) -> Result<Vec<(ExactKey, KeyStanding)>> {
         let ids = Vec::from_iter(keys.iter().map(|it| it.id));
-        let mut stored = self.stored_keys(replica, &ids).await?.into_iter();
-        let standings = keys.iter().map(|key| {
-            let standing = match stored.next() {
-                None => KeyStanding::Unknown,
-                Some(it) if it.fingerprint.is_empty() => KeyStanding::Absent,
-                Some(it) if it.in_force && it.fingerprint == key.fingerprint.0 => {
-                    KeyStanding::InForce
-                }
-                Some(_) => KeyStanding::Void,
+        let stored = self.stored_keys(replica, &ids).await?;
+        let standings = keys.iter().zip(stored).map(|(key, it)| {
+            let standing = if it.fingerprint.is_empty() {
+                KeyStanding::Absent
+            } else if it.in_force && it.fingerprint == key.fingerprint.0 {
+                KeyStanding::InForce
+            } else {
+                KeyStanding::Void
             };
             (*key, standing)
         });
         Ok(standings.collect())
     }
 
-    /// One for each id, or none from a replica of release 0.2.0.
+    /// One for each id.
     pub(super) async fn stored_keys(
         &self,
         replica: ReplicaId,
@@ -76,6 +73,10 @@ impl Replicas {
             };
             stored.extend(self.send(replica, question).await?.keys);
         }
+        ensure!(
+            stored.len() == ids.len(),
+            "replica {replica} does not tell its keys, so upgrade it"
+        );
         Ok(stored)
     }
 }

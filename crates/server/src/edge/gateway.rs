@@ -305,16 +305,12 @@ impl Gateway {
     }
 
     /// The date against which this member's closes of days are checked. Only the operator can close one.
-    /// Before rules 3 there is none, since no program of 0.2.0 can confirm a date.
     pub(crate) fn date_for_closes(&self, member: MemberId) -> Option<kestrel_types::Timestamp> {
-        (member == MemberId::OPERATOR
-            && self.current_status().final_header.next_rules >= kestrel_types::RulesVersion::V3)
-            .then(|| {
-                let date = self.current_status().date;
-                let agreed = date.clocks.max(date.is_known.then_some(date.ledger));
-                agreed
-                    .unwrap_or_else(|| self.dispatcher.process_clock.clock().wall.max(date.ledger))
-            })
+        (member == MemberId::OPERATOR).then(|| {
+            let date = self.current_status().date;
+            let agreed = date.clocks.max(date.is_known.then_some(date.ledger));
+            agreed.unwrap_or_else(|| self.dispatcher.process_clock.clock().wall.max(date.ledger))
+        })
     }
 
     /// Keeps the ledger's globals for the replica's report.
