@@ -15,7 +15,6 @@ use super::{
         by_member::FeedBlock,
         cache::{Cache, Decoded},
         live::Live,
-        old_fundings::OldFundings,
     },
 };
 
@@ -30,7 +29,6 @@ pub(super) struct Shared<D> {
     /// Files in which the operating system has refused a read, for the writer to try again.
     pub(super) unreadable: Mutex<BTreeSet<Serial>>,
     pub(super) id_filter: RwLock<IdFilter>,
-    pub(super) old_fundings: Mutex<OldFundings>,
     pub(super) cache: RwLock<Cache<Decoded>>,
     /// For the feeds that are catching up.
     pub(super) feed_cache: RwLock<Cache<FeedBlock>>,
@@ -48,7 +46,6 @@ impl<D> Shared<D> {
         Self {
             disk,
             id_filter: RwLock::default(),
-            old_fundings: Mutex::default(),
             feed_cache: RwLock::default(),
             skims: Mutex::default(),
             options,

@@ -7,7 +7,6 @@ pub(super) mod feed;
 pub(super) mod find;
 pub(super) mod live;
 pub(super) mod movement;
-pub(super) mod old_fundings;
 mod originals;
 pub(super) mod page;
 pub(super) mod payments;

@@ -306,13 +306,7 @@ impl<D: Disk> HistoryReader<D> {
             PaymentName::Id(id) => &id.0[..],
             PaymentName::Reference(text) => text.as_bytes(),
         });
-        let unindexed = match name {
-            PaymentName::Id(_) => Default::default(),
-            PaymentName::Reference(_) => visit.old_fundings(&postings, next, newest)?,
-        };
-        while let indexed = visit.next_block_with(&postings, next, newest)?
-            && let Some(&height) = indexed.iter().chain(unindexed.range(next..).next()).min()
-        {
+        while let Some(height) = visit.next_block_with(&postings, next, newest)? {
             if scanned >= self.shared.options.page_scan_requests_max {
                 return Ok(page.cut(Place { height, index: 0 }));
             }

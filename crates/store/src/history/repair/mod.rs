@@ -3,6 +3,7 @@
 pub(super) mod fill;
 pub(super) mod lineage;
 pub(super) mod progress;
+pub(super) mod reindex;
 pub(super) mod salvage;
 pub(super) mod scrub;
 pub(super) mod tails;
