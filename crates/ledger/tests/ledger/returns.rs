@@ -172,7 +172,7 @@ fn a_cut_keeps_a_return_only_with_its_payment() {
             let revoked = [(Identity { member: MemberId(cut), key: KeyId(0) }, Height(0))];
             let (cluster, left_out) = (original.header.cluster, &mut Default::default());
             blocks[0].bytes =
-                blocks[0].copy_without(cluster, &revoked, &original.effects, left_out);
+                blocks[0].copy_without((cluster, V3), &revoked, &original.effects, left_out);
             blocks[0].id.term = Term(TIMELINE_TERMS);
             let copy = ledger.execute(&blocks).remove(0);
             model.check(&copy);

@@ -67,7 +67,7 @@ fn a_cut_settles_nothing_that_had_not_settled_and_keeps_each_refusal() {
             let revoked = Vec::from_iter(sender.filter(|_| nth % 2 == 0));
             ledger.rollback(parent.height);
             let bytes = block.copy_without(
-                parent.cluster,
+                (parent.cluster, parent.next_rules),
                 &revoked,
                 &original.effects,
                 &mut Default::default(),

@@ -3,8 +3,8 @@
 use std::{mem, time::Duration};
 
 use kestrel_types::{
-    Admin, DiskState, EPOCH_TERMS, Epoch, EpochEntry, Generations, GlobalsProof, Handover,
-    Operation, Readiness, Ready, Record, ReplicaId, ReplicaSet, Term, Transition,
+    DiskState, EPOCH_TERMS, Epoch, EpochEntry, Generations, GlobalsProof, Handover, Readiness,
+    Ready, Record, ReplicaId, ReplicaSet, Term, Transition,
 };
 
 use super::Replica;
