@@ -47,11 +47,12 @@ class Cluster:
         rows = "".join(f"{m}0{a},{m},100000000\n" for m in range(1, 10) for a in range(1, accounts + 1))
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
         init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
-        init += ["--no-total"] if KESTREL == THIS_BUILD and "--total" not in init else []
+        founder = os.environ["KESTREL_0_2"] if RULES == "2" else KESTREL  # This release founds none under rules 2.
+        init += ["--no-total"] if founder == THIS_BUILD and "--total" not in init else []
         init += [] if signed else ["--bearer-only"]
-        init += ["--rules", RULES] if RULES and RULES != TRIAL_RULES else []
+        init += ["--rules", RULES] if RULES and RULES not in ("2", TRIAL_RULES) else []
         subprocess.run(
-            [KESTREL, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
+            [founder, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
         )
         self.keys = self.dir / "keys"
 

@@ -1,8 +1,8 @@
 # Verdict: fails (rules)
 """An old block with an issue in it decays on the only replica. A member searches for a later payment, which is intact.
 
-Release 0.2.0 finds it, since a skip index rules the lost block out. This one first reads the operator's old blocks, so
-every search by reference is `history_missing` for good. docs/payment-ids.md says that only the first searches may be.
+Release 0.2.0 finds it, since a skip index rules the lost block out. That index lacks the references of fundings, so
+this release drops it, and every search by reference is `history_missing` until the floor passes the lost block.
 With --control nothing decays.
 """
 

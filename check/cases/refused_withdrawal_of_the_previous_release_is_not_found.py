@@ -1,4 +1,4 @@
-# Verdict: fails (rules)
+# Verdict: holds (rules)
 """Release 0.2.0 refuses a withdrawal that has an id and a reference, and seals that history. It is then upgraded.
 
 docs/payment-ids.md: "An empty answer means that no such payment was final at the time of the read." The search reads

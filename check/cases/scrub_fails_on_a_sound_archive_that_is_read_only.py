@@ -6,13 +6,18 @@ What happens: it tries to add the record of the first snapshot, and exits with 1
 With --control this release wrote the archive.
 """
 
+import functools
 import os
 import sys
 
+import cluster
 from cluster import KESTREL
 from operator_kit import Bucket, Operator, verdict
 
-bucket, desk, previous = Bucket(), Operator(replicas=1, init=["--rules", "2"]).open(), os.environ["KESTREL_0_2"]
+cluster.RULES = "2"
+bucket, desk, previous = Bucket(), Operator(replicas=1), os.environ["KESTREL_0_2"]
+desk.start = functools.partial(desk.start, program=previous)
+desk.open()
 desk.pay(0, 1, 5)
 writer = KESTREL if "--control" in sys.argv else previous
 code, said = desk.cli("archive", "--once", "--key", desk.keys / "archiver.key", "--to", "s3://b/a", program=writer)

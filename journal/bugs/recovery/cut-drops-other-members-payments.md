@@ -1,6 +1,6 @@
 # `recover --cut` dropped other members' payments
 
-**Status:** fixed once rules 3 are active.
+**Status:** fixed. Under rules 2, which [end by themselves](../../decisions/end-of-rules-2.md), such a cut is refused.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # On replicas of 0.2.0, `open` revokes the key that replaced a named one
 
-**Status:** partly fixed. A replacement that is added through the API or from another directory is still revoked.
+**Status:** fixed. What remained needed a replica of 0.2.0, which [no longer runs beside this release](../../decisions/end-of-rules-2.md).
 
 ## How it showed
 

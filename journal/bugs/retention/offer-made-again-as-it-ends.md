@@ -1,6 +1,6 @@
 # K22: An offer past retention could be made again as it ended
 
-**Status:** fixed under rules 3.
+**Status:** fixed under rules 3. Rules 2 [end by themselves](../../decisions/end-of-rules-2.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The operator's full key could bar a funding
 
-**Status:** fixed under rules 3.
+**Status:** fixed under rules 3. Rules 2 [end by themselves](../../decisions/end-of-rules-2.md).
 
 ## How it showed
 

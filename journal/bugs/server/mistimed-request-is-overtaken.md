@@ -1,6 +1,6 @@
 # Later requests overtook one that was mistimed, or held back under a retired client
 
-**Status:** fixed under rules 3.
+**Status:** fixed under rules 3. Rules 2 [end by themselves](../../decisions/end-of-rules-2.md).
 
 ## How it showed
 

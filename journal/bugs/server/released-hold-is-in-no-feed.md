@@ -1,6 +1,6 @@
 # No feed showed that the operator had released a hold
 
-**Status:** fixed under rules 3.
+**Status:** fixed under rules 3. Rules 2 [end by themselves](../../decisions/end-of-rules-2.md).
 
 ## How it showed
 

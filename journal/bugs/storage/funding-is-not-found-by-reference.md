@@ -1,6 +1,6 @@
 # A search by reference said that a settled funding did not exist
 
-**Status:** fixed for every funding that moved money. A refused withdrawal in an index that 0.2.0 sealed may be found only by its id.
+**Status:** fixed. The indexes of 0.2.0 are [made again](../../decisions/end-of-rules-2.md#the-old-indexes).
 
 ## How it showed
 
