@@ -89,8 +89,8 @@ ask(f"offer accept {offered} --payer 1", 2)
 assert ask(repeated[2], 1, exits=5)["verdict"] == "too_old"
 assert "order-9" in str(ask(f"receipt {place(ask('hold confirm 1', 1))}", 2))
 ask("day close 2020-01-01", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 411", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 410")
+ask("day settle 2020-01-01 --member 1 --paid 411 --move-no-balance", exits=3)
+ask("day settle 2020-01-01 --member 1 --paid 410 --move-no-balance")
 assert [gained(it) for it in (201, 202, 203, 204, 205, 301, 401)] == [400, 5, 70, 40, 4, 50, 5]
 
 assert "cannot rise" in run(archive, exits=1)

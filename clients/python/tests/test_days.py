@@ -17,6 +17,8 @@ from kestrel import (
     close_day,
     payment_id_of,
     record_settlement,
+    set_settlement_model,
+    settle_net,
 )
 from kestrel.v1 import listing_pb2
 
@@ -61,6 +63,25 @@ def test_a_day_is_closed_and_settled_once(tmp_path: Path, flags: list[str]) -> N
         members = {it.id: it.positions for it in operator.members()}
         assert [members[id]["EUR"].net_debit for id in (1, 2)] == [30, 0]
         assert operator.trial_balance(MONDAY) == balance
+
+
+def test_a_net_settlement_moves_the_balance_and_has_a_receipt(tmp_path: Path) -> None:
+    with dev(tmp_path, 1) as cluster, cluster.client(0) as operator, cluster.client(1) as bank:
+        before = operator.balance(201).balance
+        chosen = operator.submit(1, 1, set_settlement_model("EUR", "net"))
+        assert bank.submit(1, 1, Transfer(101, 201, 30)).settled
+        assert operator.submit(1, 2, close_day(MONDAY)).settled
+        unmoved = operator.submit(1, 3, record_settlement(2, "EUR", MONDAY, -30))
+        assert unmoved.refusal == "wrong_settlement_model"
+
+        settled = operator.submit(1, 4, settle_net(2, "EUR", MONDAY, -30, "RTGS-1", account=201))
+        for decision in chosen, settled:
+            assert isinstance(operator.receipt(decision.place).fact, Administered)
+        assert operator.balance(201).balance == before
+        [position] = [it.positions["EUR"] for it in operator.members() if it.id == 2]
+        assert (position.net_debit, position.settlement_model) == (0, "net")
+        with pytest.raises(ValueError, match="prefunded"):
+            set_settlement_model("EUR", "gross")  # type: ignore[arg-type]
 
 
 def test_listings_come_in_pages_and_show_only_what_is_the_members(cluster: Dev) -> None:

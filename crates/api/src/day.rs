@@ -2,16 +2,51 @@
 
 use kestrel_types::{
     Amount, Balance, ClosedDay, DateStatus, Day, DayPosition, DayStatement, Height, MemberId,
-    PositionTotals, Timestamp, Turnover,
+    PositionTotals, Settlement, SettlementModel, Timestamp, Turnover,
 };
 
-use crate::{Invalid, business_date, currency, pb};
+use crate::{Invalid, business_date, currency, operation::text, pb};
 
 const INCOMPLETE: Invalid = Invalid("a part of the day's statement is missing");
 
 impl From<DateStatus> for pb::DateStatus {
     fn from(DateStatus { ledger, clocks, is_known }: DateStatus) -> Self {
         Self { ledger_us: ledger.0, clocks_us: clocks.map(|date| date.0), is_known }
+    }
+}
+
+/// The settlement model that has this number on the wire.
+pub fn settlement_model(number: i32) -> Result<SettlementModel, Invalid> {
+    match pb::SettlementModel::try_from(number) {
+        Ok(pb::SettlementModel::Prefunded) => Ok(SettlementModel::Prefunded),
+        Ok(pb::SettlementModel::Net) => Ok(SettlementModel::Net),
+        _ => Err(Invalid("a settlement `model` is prefunded or net")),
+    }
+}
+
+impl From<&Settlement> for pb::RecordSettlement {
+    fn from(it: &Settlement) -> Self {
+        Self {
+            member: it.member.0,
+            currency: it.currency.to_string(),
+            date: it.date.to_string(),
+            amount: it.amount.0,
+            reference: it.reference.to_string(),
+        }
+    }
+}
+
+impl TryFrom<pb::RecordSettlement> for Settlement {
+    type Error = Invalid;
+
+    fn try_from(it: pb::RecordSettlement) -> Result<Self, Invalid> {
+        Ok(Self {
+            member: MemberId(it.member),
+            currency: currency(&it.currency)?,
+            date: business_date(&it.date)?,
+            amount: Balance(it.amount),
+            reference: text(it.reference)?,
+        })
     }
 }
 

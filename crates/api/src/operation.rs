@@ -4,17 +4,17 @@
 //! the ledger refuses it, and the refusal has a place in the log.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Balance, BusinessDate, Confirm, Currency, Height,
-    Hold, HoldId, Identified, InvalidDate, InvalidPaymentId, InvalidReason, KeyId,
-    LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request,
-    Return, ReturnOf, RulesVersion, Seq, Settlement, TEXT_BYTES_MAX, Timestamp, Transfer,
-    Withdrawal,
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, BusinessDate, Confirm, Currency, Height, Hold,
+    HoldId, Identified, InvalidDate, InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX,
+    MemberId, Operation, PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request, Return, ReturnOf,
+    RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp, Transfer, Withdrawal,
 };
 
 use crate::{
     Invalid,
     pb::{self, admin::Command, request::Operation as Wire},
     proof::digest,
+    settlement_model,
 };
 
 pub(crate) const REQUEST_COUNT: Invalid = Invalid("a batch holds from 1 to 1024 requests");
@@ -305,15 +305,19 @@ impl From<&Admin> for pb::Admin {
             Admin::CloseDay { date } => {
                 Command::CloseDay(pb::CloseDay { date: date.to_string(), ahead_of_utc: None })
             }
-            Admin::RecordSettlement { settlement: ref it } => {
-                Command::RecordSettlement(pb::RecordSettlement {
-                    member: it.member.0,
-                    currency: it.currency.to_string(),
-                    date: it.date.to_string(),
-                    amount: it.amount.0,
-                    reference: it.reference.to_string(),
+            Admin::RecordSettlement { ref settlement } => {
+                Command::RecordSettlement(settlement.into())
+            }
+            Admin::SetSettlementModel { currency, model } => {
+                Command::SetSettlementModel(pb::SetSettlementModel {
+                    currency: currency.to_string(),
+                    model: model.number().into(),
                 })
             }
+            Admin::SettleNet { ref settlement, account } => Command::SettleNet(pb::SettleNet {
+                settlement: Some(settlement.into()),
+                account: account.0,
+            }),
             Admin::SetOfferLimit { member: MemberId(member), offers_max } => {
                 Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max })
             }
@@ -397,14 +401,17 @@ impl TryFrom<pb::Admin> for Admin {
                 Self::SetOverdraft { account: AccountId(account), limit: Amount(limit) }
             }
             Command::CloseDay(it) => Self::CloseDay { date: business_date(&it.date)? },
-            Command::RecordSettlement(it) => Self::RecordSettlement {
-                settlement: Settlement {
-                    member: MemberId(it.member),
-                    currency: currency(&it.currency)?,
-                    date: business_date(&it.date)?,
-                    amount: Balance(it.amount),
-                    reference: text(it.reference)?,
-                },
+            Command::RecordSettlement(it) => Self::RecordSettlement { settlement: it.try_into()? },
+            Command::SetSettlementModel(it) => Self::SetSettlementModel {
+                currency: currency(&it.currency)?,
+                model: settlement_model(it.model)?,
+            },
+            Command::SettleNet(it) => Self::SettleNet {
+                settlement: it
+                    .settlement
+                    .ok_or(Invalid("a `settle_net` needs its `settlement`"))?
+                    .try_into()?,
+                account: AccountId(it.account),
             },
             Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max }) => {
                 Self::SetOfferLimit { member: MemberId(member), offers_max }

@@ -272,6 +272,26 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
                 },
             },
         ),
+        admin(
+            "a settlement model",
+            Admin::SetSettlementModel {
+                currency: "USD".parse().unwrap(),
+                model: SettlementModel::Net,
+            },
+        ),
+        admin(
+            "a net settlement",
+            Admin::SettleNet {
+                settlement: Settlement {
+                    member: payer,
+                    currency: Currency::EUR,
+                    date: BusinessDate(20_849),
+                    amount: Balance(-7),
+                    reference: "RTGS-10".into(),
+                },
+                account: AccountId(2),
+            },
+        ),
         admin("a new member", Admin::AddMember { member, name: "Third Bank".into() }),
         admin("a new key", Admin::AddKey { member, key, hash: Digest([0xab; 32]) }),
         admin("a revocation", Admin::RevokeKey { member, key }),

@@ -551,6 +551,7 @@ pub(crate) mod tests {
             members: vec![GenesisMember { id: MemberId::OPERATOR, name: "Operator".into(), keys }],
             accounts: (1..=accounts).map(account).collect(),
             policy: Default::default(),
+            settlement_models: Vec::new(),
             credentials: Vec::new(),
         };
         Ledger::genesis(genesis, Default::default()).unwrap()

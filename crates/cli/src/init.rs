@@ -9,7 +9,7 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_server::{
@@ -17,8 +17,8 @@ use kestrel_server::{
 };
 use kestrel_store::{Disk, RealDisk};
 use kestrel_types::{
-    ClusterId, Digest, MemberId, MemberLimits, PublicKey, ReplicaId, RulesVersion, SigningKey,
-    Timestamp, VerifyingKey,
+    ClusterId, Currency, Digest, MemberId, MemberLimits, PublicKey, ReplicaId, RulesVersion,
+    SettlementModel, SigningKey, Timestamp, VerifyingKey,
 };
 use serde_json::json;
 
@@ -66,6 +66,12 @@ pub(crate) struct Args {
     limits: LimitOptions,
     #[command(flatten)]
     keys: KeyOptions,
+    /// The currencies whose balances are money, which members pay in beforehand and may withdraw.
+    #[arg(long, value_name = "CURRENCY", value_delimiter = ',', help_heading = "Settlement")]
+    prefunded: Vec<Currency>,
+    /// The currencies whose net debits are settled elsewhere after each close.
+    #[arg(long, value_name = "CURRENCY", value_delimiter = ',', help_heading = "Settlement")]
+    net: Vec<Currency>,
     /// The rules that the ledger begins with. Tests use it to get a ledger like an earlier release's.
     #[arg(long, hide = true, default_value_t = RulesVersion::NEWEST)]
     rules: RulesVersion,
@@ -127,11 +133,16 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         _ => (id, format!("Member {id}")),
     });
     let limits = MemberLimits::default().with(args.limits.into());
+    if let Some(currency) = args.net.iter().find(|it| args.prefunded.contains(it)) {
+        bail!("{currency} cannot be both --prefunded and --net");
+    }
+    let prefunded = args.prefunded.iter().map(|it| (*it, SettlementModel::Prefunded));
+    let models = prefunded.chain(args.net.iter().map(|it| (*it, SettlementModel::Net)));
     let profile = create(
         &layout,
         &sites,
         members.collect(),
-        accounts,
+        (accounts, models.collect()),
         (args.rules, limits),
         (&args.keys, &args.replica_keys),
     )?;
@@ -177,7 +188,7 @@ pub(crate) fn create(
     layout: &Layout,
     sites: &[Site],
     members: Vec<(MemberId, String)>,
-    accounts: Vec<GenesisAccount>,
+    (accounts, settlement_models): (Vec<GenesisAccount>, Vec<(Currency, SettlementModel)>),
     (rules, limits): (RulesVersion, MemberLimits),
     (key_options, replica_keys): (&KeyOptions, &[PublicKey]),
 ) -> Result<Profile> {
@@ -199,6 +210,7 @@ pub(crate) fn create(
         credentials: keys.credentials.clone(),
         policy: keys.policy,
         accounts,
+        settlement_models,
     };
     let threads = std::thread::available_parallelism()?.get().min(8);
     let mut ledger = Ledger::genesis_under(rules, genesis, kestrel_ledger::Options { threads })?;

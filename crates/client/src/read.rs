@@ -6,7 +6,7 @@ use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Digest, Finality, Header, Height,
     HoldId, KeyId, MemberId, MemberLimits, OFFERS_MAX_DEFAULT, Operation, Policy, PublicKey,
-    Reference, Request, Role, Seq, TimelineId, Timestamp,
+    Reference, Request, Role, Seq, SettlementModel, TimelineId, Timestamp,
 };
 
 use crate::{Client, Decision, Error, Freshness, call::ledger};
@@ -94,6 +94,8 @@ pub struct Position {
     pub cap: Option<Amount>,
     /// The sum of its accounts' balances.
     pub balance: Balance,
+    /// How the currency is settled, once the operator has chosen.
+    pub settlement_model: Option<SettlementModel>,
 }
 
 /// A reservation that has been neither confirmed nor released, and has not expired.
@@ -129,6 +131,10 @@ pub(crate) fn position(position: pb::Position) -> Result<Position, Invalid> {
         held: Amount(position.held),
         cap: position.cap.map(Amount),
         balance: Balance(position.balance),
+        settlement_model: position
+            .settlement_model
+            .map(kestrel_api::settlement_model)
+            .transpose()?,
     })
 }
 

@@ -57,13 +57,16 @@ impl From<&ListedMember> for pb::ListedMember {
 }
 
 impl From<&Position> for pb::Position {
-    fn from(&Position { currency, net_debit, held, cap, balance }: &Position) -> Self {
+    fn from(
+        &Position { currency, net_debit, held, cap, balance, settlement_model }: &Position,
+    ) -> Self {
         Self {
             currency: currency.to_string(),
             net_debit: net_debit.0,
             cap: cap.map(|cap| cap.0),
             held: held.0,
             balance: balance.0,
+            settlement_model: settlement_model.map(|it| it.number().into()),
         }
     }
 }

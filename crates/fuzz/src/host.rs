@@ -46,6 +46,7 @@ pub(crate) fn genesis() -> Ledger {
         members: (0..3).map(member).collect(),
         accounts: (1..=4).map(account).collect(),
         policy: Default::default(),
+        settlement_models: Vec::new(),
         credentials: Vec::new(),
     };
     Ledger::genesis(genesis, kestrel_ledger::Options::default()).expect("the genesis is valid")

@@ -95,12 +95,15 @@ impl FinalState<'_> {
     }
 
     pub(crate) fn positions(&self, member: MemberId) -> Vec<Position> {
+        let supplies = &self.state.supplies;
+        let supply = |currency| supplies.final_row(*supplies.slots().get(&currency)?);
         let view = |(book, row): (&BookRow, &PositionRow)| Position {
             currency: row.currency,
             balance: Balance(book.balance(row)),
             net_debit: Balance(row.net_debit),
             held: Amount(row.held as u64),
             cap: row.cap(),
+            settlement_model: supply(row.currency).and_then(|it| it.model),
         };
         self.books(member).map(view).collect()
     }

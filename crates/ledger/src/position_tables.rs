@@ -122,7 +122,18 @@ impl BookRow {
 
     /// What the member has paid others in the open day, less what they have paid it.
     fn net_sent(&self, position: &PositionRow) -> i128 {
-        i128::from(position.net_debit) - i128::from(self.opening.net_debit.0 - self.settled)
+        i128::from(position.net_debit) - i128::from(self.due())
+    }
+
+    /// What is left to settle of the net debit at the last close.
+    pub(crate) fn due(&self) -> i64 {
+        self.opening.net_debit.0 - self.settled
+    }
+
+    /// What settlements may yet take from the member's balances. Today's credit counts even beside an earlier
+    /// debit, which the member may fail to pay.
+    pub(crate) fn unsettled_credit(&self, position: &PositionRow) -> i128 {
+        -self.net_sent(position).min(position.net_debit.into()).min(0)
     }
 
     /// The sum of the balances of the member's accounts.

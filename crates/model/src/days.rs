@@ -1,8 +1,11 @@
 //! Business days. Every figure is counted as it happens, and every balance is summed from the accounts.
 
 use kestrel_types::{
-    Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, LastClose, MemberId,
-    PositionTotals, Refusal::*, Settlement,
+    AccountId, Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, EventKind,
+    LastClose, LedgerEvent, MemberId, PositionTotals, Reference,
+    Refusal::*,
+    Settlement,
+    SettlementModel::{self, Net, Prefunded},
 };
 
 use crate::{
@@ -64,6 +67,16 @@ impl Model {
         if self.header.rules != kestrel_types::RulesVersion::V2 {
             self.recount_retired();
         }
+        for &DayPosition { member, currency, closing, .. } in &positions {
+            let size = i128::from(closing.net_debit.0).abs();
+            if self.models.get(&currency) == Some(&Prefunded)
+                && !self.would_overflow(currency, size)
+            {
+                *self.retired.entry(currency).or_default() += size;
+                let position = self.position(member, currency);
+                (position.net_debit, position.today.settled) = (0, closing.net_debit);
+            }
+        }
         let (previous_date, from_height) = (previous.date, previous.height.next());
         let day = Day {
             number,
@@ -98,7 +111,44 @@ impl Model {
         }
     }
 
-    pub(crate) fn record_settlement(&mut self, settlement: &Settlement) -> Verdict {
+    /// The part of a member's balances that it may not withdraw before it is settled.
+    pub(crate) fn locked_credit(&self, member: MemberId, currency: Currency) -> i128 {
+        let own = self.positions.iter().find(|it| (it.member, it.currency) == (member, currency));
+        own.filter(|_| self.models.get(&currency) == Some(&Net)).map_or(0, unsettled_credit)
+    }
+
+    pub(crate) fn set_settlement_model(
+        &mut self,
+        currency: Currency,
+        model: SettlementModel,
+    ) -> Verdict {
+        let own = || self.positions.iter().filter(|it| it.currency == currency);
+        let is_unsettled = own().any(|it| it.today.opening.net_debit != it.today.settled);
+        let is_credit_gone = own().any(|it| {
+            let credit = unsettled_credit(it);
+            it.today.withdrawn.0 > 0 && credit > 0 && credit > self.balance_of(it.member, currency)
+        });
+        let is_refused = match (self.models.get(&currency), model) {
+            (Some(Net), Net) | (None | Some(Prefunded), Prefunded) => false,
+            (Some(Net), Prefunded) => is_unsettled,
+            (_, Net) => is_unsettled || is_credit_gone,
+        };
+        refuse_if([(is_refused, PositionsUnsettled)])?;
+        self.money(currency);
+        self.models.insert(currency, model);
+        Ok(())
+    }
+
+    pub(crate) fn settle(
+        &mut self,
+        settlement: &Settlement,
+        account: Option<AccountId>,
+    ) -> Verdict {
+        let suits_model = match self.models.get(&settlement.currency) {
+            None => account.is_none(),
+            Some(Prefunded) => false,
+            Some(Net) => account.is_some(),
+        };
         let (Settlement { member, currency, date, .. }, last) =
             (settlement.clone(), self.globals.last_close);
         let known = self.positions.iter().find(|it| (it.member, it.currency) == (member, currency));
@@ -109,16 +159,61 @@ impl Model {
         refuse_if([
             (amount == 0, ZeroAmount),
             (self.limits(member).is_none(), UnknownMember),
+            (!suits_model, WrongSettlementModel),
             (last.date != Some(date), NotLastClose),
             (last.height > self.header.height, CloseInProgress),
             (today.settled.0 != 0, AlreadySettled),
             (amount * due < 0 || amount.abs() > due.abs(), ExceedsPosition),
-            (self.would_overflow(currency, amount.abs()), SupplyExceeded),
         ])?;
-        *self.retired.entry(currency).or_default() += amount.abs();
+        if let Some(account) = account {
+            self.move_balance(settlement, account)?;
+        } else {
+            refuse_if([(self.would_overflow(currency, amount.abs()), SupplyExceeded)])?;
+            *self.retired.entry(currency).or_default() += amount.abs();
+        }
         let position = self.position(member, currency);
         position.net_debit -= amount;
         position.today.settled = settlement.amount;
         Ok(())
     }
+
+    fn move_balance(&mut self, settlement: &Settlement, account: AccountId) -> Verdict {
+        let (old, amount) = (self.unclosed(account)?, i128::from(settlement.amount.0));
+        let (member, currency, size) =
+            (settlement.member, settlement.currency, Amount(amount.abs() as u64));
+        refuse_if([
+            (old.owner != member, NotOwner),
+            (old.currency != currency, CurrencyMismatch),
+            (
+                self.would_overflow(currency, amount.max(0))
+                    || *self.money(old.currency) + amount < 0,
+                SupplyExceeded,
+            ),
+        ])?;
+        self.edit(account).balance.0 += settlement.amount.0;
+        *self.money(currency) += amount;
+        if amount > 0 {
+            self.position(member, currency).today.issued.0 += size.0;
+            return Ok(());
+        }
+        self.position(member, currency).today.withdrawn.0 += size.0;
+        *self.retired.entry(currency).or_default() -= amount;
+        self.event = Some(LedgerEvent {
+            index: 0,
+            kind: EventKind::Withdrawn,
+            payer: member,
+            payee: member,
+            from: account,
+            to: AccountId(0),
+            amount: size,
+            currency,
+            reference: Reference::new(Some(&settlement.reference)),
+        });
+        Ok(())
+    }
+}
+
+fn unsettled_credit(position: &crate::Position) -> i128 {
+    let today = position.today.received.sum as i128 - position.today.sent.sum as i128;
+    today.max(-position.net_debit).max(0)
 }

@@ -191,8 +191,9 @@ impl Model {
         let Withdrawal { account, amount, ref reference } = *withdrawal;
         refuse_if([(amount.0 == 0, ZeroAmount)])?;
         let (old, sum) = (self.own(sender, account).ok_or(NotOwner)?, i128::from(amount.0));
-        let own =
-            self.balance_of(sender, old.currency) - self.held_for_others(sender, old.currency);
+        let own = self.balance_of(sender, old.currency)
+            - self.held_for_others(sender, old.currency)
+            - self.locked_credit(sender, old.currency);
         refuse_if([
             (old.status == Closed, AccountClosed),
             (matches!(old.status, Frozen | DebitsBlocked), AccountFrozen),
@@ -301,7 +302,13 @@ impl Model {
                 self.header.next_rules = rules;
             }
             Admin::CloseDay { date } => self.close_day(date)?,
-            Admin::RecordSettlement { ref settlement } => self.record_settlement(settlement)?,
+            Admin::RecordSettlement { ref settlement } => self.settle(settlement, None)?,
+            Admin::SettleNet { ref settlement, account } => {
+                self.settle(settlement, Some(account))?
+            }
+            Admin::SetSettlementModel { currency, model } => {
+                self.set_settlement_model(currency, model)?
+            }
             Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
             Admin::SetOfferLimit { member, offers_max } => {
@@ -389,7 +396,7 @@ impl Model {
         self.limits(id).ok_or(UnknownMember)
     }
 
-    fn unclosed(&self, id: AccountId) -> Result<Account, Refusal> {
+    pub(crate) fn unclosed(&self, id: AccountId) -> Result<Account, Refusal> {
         let account = self.account(id).ok_or(UnknownAccount)?;
         refuse_if([(account.status == Closed, AccountClosed)]).map(|()| account)
     }

@@ -161,12 +161,15 @@ impl Traffic {
             .filter(|_| self.shape.others_share > 0.0);
         let days = crate::day_traffic::batch(height, self.now);
         let days = (self.shape.others_share > 0.0).then_some(days);
+        let models =
+            days.is_some().then(|| crate::day_traffic::batch_of_models(height, self.now, MEMBERS));
         let batches: Vec<_> = days
             .into_iter()
             .chain((0..batches).map(|_| self.batch()))
             .chain(returns)
             .chain(queries)
             .chain(signed)
+            .chain(models)
             .collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,

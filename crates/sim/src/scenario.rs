@@ -199,6 +199,7 @@ impl Scenario {
             members: (0..=MEMBERS).map(MemberId).map(member).collect(),
             accounts: (1..=GENESIS_ACCOUNTS).map(AccountId).map(account).collect(),
             policy: Default::default(),
+            settlement_models: Vec::new(),
             credentials: signing_keys
                 .map(|key| (key.identity, key.credential(Role::Full)))
                 .collect(),

@@ -126,11 +126,12 @@ pub struct DayPosition {
     pub sent: Turnover,
     /// Theirs to it.
     pub received: Turnover,
-    /// What the operator issued to it.
+    /// What the operator issued to it, and what it paid in to settle a net currency.
     pub issued: Amount,
-    /// What it took out of the ledger.
+    /// What it took out of the ledger, and what it was paid to settle a net currency.
     pub withdrawn: Amount,
-    /// The [settlement](Settlement::amount) of the day before, which was recorded during this one.
+    /// The [settlement](Settlement::amount) of the day before, which was recorded during this one. In a prefunded
+    /// currency it is the net debit that the last close cleared.
     pub settled: Balance,
     /// After the day's last block.
     pub closing: PositionTotals,
@@ -215,7 +216,47 @@ pub struct DayStatement {
     pub positions: Vec<DayPosition>,
 }
 
-/// The record that a member's net position at a close was settled outside the ledger. It moves no balance.
+/// How a currency's payments become money outside the ledger. With both ways open, each could be paid out twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SettlementModel {
+    /// A balance is money, which its member may withdraw. Nothing is settled, and each close clears the net debits.
+    Prefunded,
+    /// Net debits are settled elsewhere, which moves the balances. Until then a credit cannot be withdrawn.
+    Net,
+}
+
+/// Text that is not a [`SettlementModel`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a settlement model is `prefunded` or `net`")]
+pub struct InvalidSettlementModel;
+
+impl SettlementModel {
+    /// Its name.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Prefunded => "prefunded",
+            Self::Net => "net",
+        }
+    }
+
+    /// Its number in leaves and on the wire. Zero stands for none.
+    pub fn number(self) -> u8 {
+        self as u8 + 1
+    }
+}
+
+impl FromStr for SettlementModel {
+    type Err = InvalidSettlementModel;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        [Self::Prefunded, Self::Net]
+            .into_iter()
+            .find(|it| it.code() == text)
+            .ok_or(InvalidSettlementModel)
+    }
+}
+
+/// The record that a member's net position at a close was settled outside the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settlement {
     /// The member.

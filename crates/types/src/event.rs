@@ -39,7 +39,8 @@ pub struct LedgerEvent {
 pub enum EventKind {
     /// The hold's lifetime elapsed, and its money was released.
     HoldExpired(HoldId),
-    /// The payer took money out of the ledger. The payee is the operator, who pays it out elsewhere.
+    /// The payer took money out of the ledger. The payee is the operator, who pays it out elsewhere. If a net
+    /// settlement has paid it out already, the payer is named twice, and the operator is not told.
     Withdrawn,
     /// An offer was made, and awaits the payee's answer.
     Offered {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountId, Amount, Annex, BusinessDate, ClientId, Credential, Currency, Digest, Height, HoldId,
     Identified, InCurrency, KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId,
-    Return, Roster, RulesVersion, Seq, Settlement, TimelineId, Timestamp,
+    Return, Roster, RulesVersion, Seq, Settlement, SettlementModel, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -189,8 +189,13 @@ pub enum Admin {
     SetOfferLimit { member: MemberId, offers_max: u32 },
     /// Ends the business day with this request's block, and gives it a date later than that of the last.
     CloseDay { date: BusinessDate },
-    /// Reduces the net position that a member had at the last close.
+    /// Reduces the net position that a member had at the last close, in a currency that has no settlement model.
+    /// It moves no balance.
     RecordSettlement { settlement: Settlement },
+    /// Says how a currency is settled, from the open day on.
+    SetSettlementModel { currency: Currency, model: SettlementModel },
+    /// Reduces that position in a net currency, and moves this account of the member's by as much.
+    SettleNet { settlement: Settlement, account: AccountId },
 }
 
 impl Batch {
@@ -218,7 +223,8 @@ impl Batch {
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match request.operation.inner() {
             Operation::Admin(admin) => {
-                admin.issue().is_some() || matches!(**admin, Admin::CloseDay { .. })
+                admin.issue().is_some()
+                    || matches!(**admin, Admin::CloseDay { .. } | Admin::SettleNet { .. })
             }
             Operation::Withdraw(_) | Operation::Accept { .. } => true,
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
@@ -245,6 +251,7 @@ impl Admin {
             | Self::Issue { account, .. }
             | Self::IssueWithReference { account, .. }
             | Self::SetBlocked { account, .. }
+            | Self::SettleNet { account, .. }
             | Self::SetOverdraft { account, .. } => Some(account),
             _ => None,
         }
@@ -285,6 +292,7 @@ impl Admin {
             Self::SetRoster { .. } => RulesVersion::V2,
             Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
+            Self::SetSettlementModel { .. } | Self::SettleNet { .. } => RulesVersion::V4,
         }
     }
 }

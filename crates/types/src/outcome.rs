@@ -166,6 +166,8 @@ refusals! {
     NotLastClose "not_last_close" None, "That is not the date of the last business day that was closed.";
     AlreadySettled "already_settled" None, "A settlement of this position is already recorded for that day.";
     ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction.";
+    WrongSettlementModel "wrong_settlement_model" None, "The currency is not settled in that way. A prefunded one has no settlements, and only those of a net one name an account.";
+    PositionsUnsettled "positions_unsettled" None, "A position of the last close is not fully settled, or a member has withdrawn what it was paid today.";
 }
 
 impl fmt::Display for Outcome {

@@ -17,3 +17,5 @@
 | `key_named_after_its_replacement_revokes_that`, `open_revokes_the_key_that_replaced_a_named_one`, `open_revokes_a_replacement_from_another_directory`, `recover_calls_revoked_keys_in_force_beside_the_previous_release`, `a_replacement_counts_only_in_a_timeline_that_has_kept_it` | Deleted. | They ran this release's `recover` against replicas of 0.2.0, which give no fingerprints. The command now asks for their upgrade. |
 | `blackout_with_a_broken_link_stalls_a_half_upgraded_cluster`, `stored_growth_fails_among_voters_of_the_previous_release` | Deleted. | They mixed replicas of 0.2.0 with this release's. `blackout_with_one_broken_link_stalls_all_seven` remains. |
 | `previous_release_cannot_close_ahead_of_utc` | Deleted. | It ran the command of 0.2.0 against this release. |
+| `an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_retained` | It fills the table of the trial rules, where it waited a minute under rules 2. | It demands the same answers. |
+| `program_closes_tomorrow_by_a_slip`, `snapshot_crosses_an_epoch` | Their `day settle` has `--move-no-balance`. | The command now needs that [confirmation](../../decisions/settlement-models.md), and sends the same request. |

@@ -17,6 +17,8 @@ from .days import (
     Turnover,
     close_day,
     record_settlement,
+    set_settlement_model,
+    settle_net,
 )
 from .errors import (
     Conflict,
@@ -161,4 +163,6 @@ __all__ = [
     "close_day",
     "payment_id_of",
     "record_settlement",
+    "set_settlement_model",
+    "settle_net",
 ]

@@ -1,7 +1,8 @@
-"""Business days: their statements and trial balances, and the operator's two commands."""
+"""Business days: their statements and trial balances, and the operator's commands."""
 
 import datetime
 from dataclasses import dataclass
+from typing import Literal
 
 from .model import whole
 from .v1 import day_pb2, operation_pb2
@@ -108,6 +109,7 @@ def record_settlement(
     """The command that takes `amount` off the net debit that a member had at the last close.
 
     The amount is below zero for a member that was paid. A repeat is refused as `already_settled`.
+    It moves no balance, so it is refused once the currency has a settlement model: see `settle_net`.
     """
     settlement = operation_pb2.RecordSettlement(
         member=whole(member),
@@ -117,6 +119,31 @@ def record_settlement(
         reference=reference,
     )
     return operation_pb2.Admin(record_settlement=settlement)
+
+
+def set_settlement_model(currency: str, model: Literal["prefunded", "net"]) -> operation_pb2.Admin:
+    """The command that says how a currency is settled, from the open day on."""
+    if model not in ("prefunded", "net"):
+        raise ValueError('a settlement model is "prefunded" or "net"')
+    choice = operation_pb2.SetSettlementModel(
+        currency=currency, model=f"SETTLEMENT_MODEL_{model.upper()}"
+    )
+    return operation_pb2.Admin(set_settlement_model=choice)
+
+
+def settle_net(
+    member: int,
+    currency: str,
+    date: datetime.date | str,
+    amount: int,
+    reference: str = "",
+    *,
+    account: int,
+) -> operation_pb2.Admin:
+    """As `record_settlement`, for a net currency. It also moves `account` by the amount."""
+    settlement = record_settlement(member, currency, date, amount, reference).record_settlement
+    command = operation_pb2.SettleNet(settlement=settlement, account=whole(account))
+    return operation_pb2.Admin(settle_net=command)
 
 
 def statement(wire: day_pb2.GetDayStatementResponse) -> DayStatement:

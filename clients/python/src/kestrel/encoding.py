@@ -140,8 +140,11 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
         case "close_day":
             return bytes([130]) + _days(it.date)
         case "record_settlement":
-            numbers = u64(it.member) + _days(it.date) + struct.pack("<q", it.amount)
-            return bytes([131]) + numbers + currency_bytes(it.currency) + _text(it.reference)
+            return bytes([131]) + _settlement(it)
+        case "set_settlement_model" if 1 <= it.model <= 2:
+            return bytes([132]) + currency_bytes(it.currency) + bytes([it.model])
+        case "settle_net":
+            return bytes([133]) + u64(it.account) + _settlement(it.settlement)
         case "issue" if it.reference:
             return bytes([63]) + u64(it.account, it.amount) + _text(it.reference)
         case "issue":
@@ -166,6 +169,11 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
         case "confirm_date":
             return b"\x22" + u64(it.date_us)
     raise InvalidProof("the operator's command is unknown")
+
+
+def _settlement(it: operation_pb2.RecordSettlement) -> bytes:
+    numbers = u64(it.member) + _days(it.date) + struct.pack("<q", it.amount)
+    return numbers + currency_bytes(it.currency) + _text(it.reference)
 
 
 def roster_hash(roster: operation_pb2.Roster) -> bytes:

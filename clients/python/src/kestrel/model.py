@@ -212,13 +212,15 @@ class OpenHold:
 class Position:
     """What a member has paid the others, net, and what it holds for them. `cap` bounds the sum.
 
-    `balance` is the sum of its accounts' balances.
+    `balance` is the sum of its accounts' balances. `settlement_model` is "prefunded" or "net",
+    once the operator has chosen one for the currency.
     """
 
     net_debit: int
     held: int
     cap: int | None
     balance: int
+    settlement_model: str | None = None
 
 
 @dataclass(frozen=True)
@@ -481,7 +483,11 @@ def open_hold(wire: ledger_pb2.GetHoldResponse) -> OpenHold:
 def positions(wire: ledger_pb2.Member | ledger_pb2.ListedMember) -> dict[str, Position]:
     return {
         it.currency: Position(
-            it.net_debit, it.held, it.cap if it.HasField("cap") else None, it.balance
+            it.net_debit,
+            it.held,
+            it.cap if it.HasField("cap") else None,
+            it.balance,
+            {1: "prefunded", 2: "net"}.get(it.settlement_model),
         )
         for it in wire.positions
     }

@@ -67,7 +67,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             &layout,
             &sites,
             demo::members(),
-            demo::accounts(),
+            (demo::accounts(), Vec::new()),
             (kestrel_types::RulesVersion::NEWEST, limits),
             (&KeyOptions::usual(!args.signed), &[]),
         )?;

@@ -1,14 +1,15 @@
 //! `kestrel day`: closing a business day, its statements and trial balance, and settlements.
 
-use std::{process::ExitCode, time::UNIX_EPOCH};
+use std::{pin::pin, process::ExitCode, time::UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
+use futures_util::TryStreamExt;
 use kestrel_api::{json, pb};
 use kestrel_client::Freshness::Linearizable;
 use kestrel_types::{
-    Admin, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, DayStatement, MemberId,
-    Settlement,
+    AccountId, AccountStatus, Admin, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition,
+    DayStatement, MemberId, RulesVersion, Settlement, SettlementModel,
 };
 
 use super::{
@@ -16,7 +17,7 @@ use super::{
     list::Whose,
     number::Numbering,
     proposal::Proposal,
-    session::{Connection, FIRST_MEMBER},
+    session::{Connection, FIRST_MEMBER, Session},
 };
 use crate::output::show;
 
@@ -54,6 +55,14 @@ enum Command {
         /// A closed day [default: the last]
         date: Option<BusinessDate>,
     },
+    /// Say how a currency is settled, from the open day on.
+    Model {
+        /// An ISO 4217 code.
+        currency: Currency,
+        /// `prefunded`: members withdraw what they are paid, and each close frees the caps. `net`: net debits
+        /// are settled elsewhere, and no credit can be withdrawn until then.
+        model: SettlementModel,
+    },
     /// Record that a member's net position at the last close was settled elsewhere. A repeat records nothing.
     #[command(group = clap::ArgGroup::new("direction").required(true))]
     Settle {
@@ -74,6 +83,12 @@ enum Command {
         /// Such as that of the central bank's transfer.
         #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
         reference: Box<str>,
+        /// The account whose balance moves, in a net currency [default: the member's only one]
+        #[arg(long)]
+        account: Option<AccountId>,
+        /// Record it although the currency has no settlement model, so that no balance moves.
+        #[arg(long, conflicts_with = "account")]
+        move_no_balance: bool,
     },
 }
 
@@ -92,10 +107,31 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             );
             Admin::CloseDay { date }
         }
-        Command::Settle { date, member, paid, received, currency, reference } => {
+        Command::Model { currency, model } => {
+            let (header, _) =
+                session.wait("the newest header", session.client.header(None)).await?;
+            ensure!(
+                header.next_rules >= RulesVersion::V4,
+                "nothing was sent: a settlement model needs rules 4, which `kestrel rules activate 4` puts in force"
+            );
+            Admin::SetSettlementModel { currency, model }
+        }
+        Command::Settle {
+            date,
+            member,
+            paid,
+            received,
+            currency,
+            reference,
+            account,
+            move_no_balance,
+        } => {
             let amount = Balance(paid.unwrap_or(0) - received.unwrap_or(0));
-            Admin::RecordSettlement {
-                settlement: Settlement { member, currency, date, amount, reference },
+            let settlement = Settlement { member, currency, date, amount, reference };
+            if move_no_balance {
+                Admin::RecordSettlement { settlement }
+            } else {
+                settle_net(&session, settlement, account).await?
             }
         }
         Command::Statement { date, whose } => {
@@ -109,6 +145,62 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         }
     };
     args.proposal.or_submit(&session, &args.numbering, admin).await
+}
+
+/// The command for a settlement that moves a balance. It fails unless the currency is net.
+async fn settle_net(
+    session: &Session,
+    settlement: Settlement,
+    account: Option<AccountId>,
+) -> Result<Admin> {
+    let Settlement { member, currency, .. } = settlement;
+    let read =
+        session.wait("the member's positions", session.client.member(member, Linearizable)).await?;
+    let position = read.positions.iter().find(|it| it.currency == currency);
+    let position = position.with_context(|| {
+        format!("nothing was sent: member {member} has no position in {currency}")
+    })?;
+    match position.settlement_model {
+        Some(SettlementModel::Net) => {}
+        Some(SettlementModel::Prefunded) => bail!(
+            "nothing was sent: {currency} is prefunded, so it has no settlements. A payee takes its money out with \
+             `kestrel withdraw`, and the close has freed the caps"
+        ),
+        None => bail!(
+            "nothing was sent: {currency} has no settlement model. This would move no balance, so a payee could \
+             withdraw the same money too. Choose one with `kestrel day model {currency} prefunded` or `net`. To record \
+             it all the same, add --move-no-balance, and see that the money is not also withdrawn"
+        ),
+    }
+    let account = match account {
+        Some(account) => account,
+        None => only_account(session, member, currency).await?,
+    };
+    Ok(Admin::SettleNet { settlement, account })
+}
+
+async fn only_account(
+    session: &Session,
+    member: MemberId,
+    currency: Currency,
+) -> Result<AccountId> {
+    let (mut pages, mut found) = (pin!(session.client.accounts(member, Linearizable)), Vec::new());
+    while found.len() < 2
+        && let Some(page) = session.wait("the member's accounts", pages.try_next()).await?
+    {
+        found.extend(
+            page.items
+                .into_iter()
+                .filter(|it| it.currency == currency && it.status != AccountStatus::Closed),
+        );
+    }
+    match found[..] {
+        [account] => Ok(account.id),
+        [] => bail!("nothing was sent: member {member} has no account in {currency}, so open one"),
+        _ => bail!(
+            "nothing was sent: member {member} has several accounts in {currency}, so name one with --account"
+        ),
+    }
 }
 
 pub(crate) fn show_statement(

@@ -172,9 +172,10 @@ pub(super) fn describe_status(status: AccountStatus) -> &'static str {
 }
 
 pub(super) fn describe_position(position: &Position) -> String {
-    let Position { currency, net_debit, held, cap, balance } = position;
+    let Position { currency, net_debit, held, cap, balance, settlement_model } = position;
+    let model = settlement_model.map_or(String::new(), |it| format!(" ({})", it.code()));
     let cap = cap.map_or("no cap".into(), |cap| format!("cap {cap}"));
-    format!("{currency}: net debit {net_debit}, held {held}, {cap}, balance {balance}")
+    format!("{currency}{model}: net debit {net_debit}, held {held}, {cap}, balance {balance}")
 }
 
 /// A request for programs, as the HTTP API writes it, and for people.

@@ -3,6 +3,7 @@
 use kestrel_api::pb;
 use kestrel_types::{
     Admin, Amount, Credential, Epoch, Identity, MemberId, Policy, Role, Roster, RosterEntry,
+    Settlement, SettlementModel,
 };
 
 /// What a command does.
@@ -22,6 +23,27 @@ pub(super) fn command(admin: &Admin) -> String {
         }
         Admin::SetOverdraft { account, limit } => {
             format!("Let account {account} go {} below zero.", minor_units(limit))
+        }
+        Admin::SetSettlementModel { currency, model } => match model {
+            SettlementModel::Prefunded => {
+                format!("Make {currency} prefunded: members can WITHDRAW whatever they are paid.")
+            }
+            SettlementModel::Net => {
+                format!("Make {currency} net: the members' net debits are settled elsewhere.")
+            }
+        },
+        Admin::SettleNet { ref settlement, account } => {
+            let Settlement { member, currency, date, amount, ref reference } = *settlement;
+            let (effect, cause) = if amount.0 > 0 {
+                ("CREATE MONEY", "has paid")
+            } else {
+                ("REMOVE MONEY", "was paid")
+            };
+            format!(
+                "{effect}: {} of {currency} in account {account}, which {} {cause} to settle {date}. Its reference is {reference:?}.",
+                minor_units(Amount(amount.0.unsigned_abs())),
+                party(member)
+            )
         }
         Admin::AddMember { member, ref name } => format!("Admit member {member}, named {name:?}."),
         Admin::RevokeKey { member, key } => {

@@ -168,12 +168,18 @@ async fn commands_make_and_answer_offers_and_move_money_out() {
 /// The payer would take a refusal for "unpaid", and the payee would be told of the wrong offer's end.
 #[tokio::test]
 async fn an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_retained() {
-    let cluster = Cluster::launch(Spec { rules: Some(RulesVersion::V2), ..spec(1) }).await.unwrap();
+    let cluster = Cluster::launch(spec(1).set("execution.trial_rules=true")).await.unwrap();
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    let activate = Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [].into() };
+    let activated = operator.submit(1, Seq(1), Operation::Admin(activate.into())).await;
+    assert_eq!(activated.unwrap().outcome, Settled);
     let [bank, payee] = [BANK, PAYEE].map(|it| cluster.client(it).unwrap());
     let offer = |nth| bank.offer(id(nth), transfer(), LONG_MS);
     try_join_all([0, 1].map(offer)).await.unwrap();
-    // After a minute, new ids push the first two out of the ledger's table.
-    tokio::time::sleep(std::time::Duration::from_secs(62)).await;
+    // New ids push the first two out of the trial rules' table.
+    for first in [1000, 2000, 3000, 4000] {
+        try_join_all((first..first + 300).map(|nth| bank.pay(id(nth), transfer()))).await.unwrap();
+    }
     let later = try_join_all((2..10).map(offer)).await.unwrap();
     cluster.raise_floor(later[0].place.height).await.unwrap();
 

@@ -203,6 +203,7 @@ fn write_wrong_genesis(cluster: &Cluster, id: ReplicaId) -> Result<()> {
         members: vec![GenesisMember { id: owner, name: "Operator".into(), keys }],
         accounts: vec![GenesisAccount { id: PAYEE, owner, currency, balance: Amount(1 << 30) }],
         policy: Default::default(),
+        settlement_models: Vec::new(),
         credentials: Vec::new(),
     };
     let checkpoint = Ledger::genesis(genesis, kestrel_ledger::Options { threads: 1 })?.checkpoint();

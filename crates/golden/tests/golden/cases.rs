@@ -42,6 +42,7 @@ cases! {
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
     V2: [CloseDay { .. }, RecordSettlement { .. }, SetOfferLimit { .. }, IssueWithReference { .. }, SetBlocked { .. }, SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
+    V4: [SetSettlementModel { .. }, SettleNet { .. }]
 }
 
 cases! {
@@ -62,7 +63,8 @@ cases! {
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
     V2: [DayAlreadyClosed, DayNotBegun, CloseInProgress, NotLastClose, AlreadySettled, ExceedsPosition,
-        InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy, OrderStopped, VoterNotReady, NoReadyMajority, UnknownPayment, ExceedsPayment, WrongCurrency];
+        InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy, OrderStopped, VoterNotReady, NoReadyMajority, UnknownPayment, ExceedsPayment, WrongCurrency]
+    V4: [WrongSettlementModel, PositionsUnsettled];
     LedgerFull | TooManyReturns | ReturnTooLate | OfferExpired | OfferAccepted | OfferRejected | UnknownOffer =>
         "what needs more rows or time than a golden file can hold, or is told only by a gateway"
 }

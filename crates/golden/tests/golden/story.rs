@@ -45,6 +45,7 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let queries =
         queries.map(|query| Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query));
     blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &queries));
+    blocks.extend(settlements(Height(5)));
     ledger.execute(&blocks);
     while ledger.tip().height.0 < RANDOM_BLOCKS {
         let (parent, block) = (ledger.tip(), traffic.block(ledger.tip().height.next()));
@@ -164,6 +165,53 @@ fn bounds(height: Height) -> Block {
     }));
     let late = Batch { timeline: TimelineId(1), ..operators_batch(0, operations[..1].to_vec()) };
     block(height, Timestamp(0), &[late, operators_batch(0, operations), returns(transfer)])
+}
+
+/// One day in a net currency, a prefunded one, and one that has no model.
+fn settlements(height: Height) -> [Block; 2] {
+    let (payer, payee, date) = (MemberId::OPERATOR, MemberId(2), BusinessDate(0));
+    let [net, prefunded, neither] = ["GBP", "SEK", "NOK"].map(|it| it.parse().unwrap());
+    let choose = |currency, model| admin(Admin::SetSettlementModel { currency, model });
+    let mut day =
+        vec![choose(net, SettlementModel::Net), choose(prefunded, SettlementModel::Prefunded)];
+    for (currency, id) in [(net, 4000), (prefunded, 4002), (neither, 4004)] {
+        let [from, to] = [id, id + 1].map(AccountId);
+        day.extend([
+            admin(Admin::OpenAccount { account: from, owner: payer, currency }),
+            admin(Admin::OpenAccount { account: to, owner: payee, currency }),
+            admin(Admin::SetOverdraft { account: from, limit: Amount(9) }),
+            Operation::Transfer(Transfer::new(from, to, Amount(7))),
+        ]);
+    }
+    day.push(admin(Admin::CloseDay { date }));
+    let settlement = |member, currency, amount| Settlement {
+        member,
+        currency,
+        date,
+        amount: Balance(amount),
+        reference: "RTGS".into(),
+    };
+    let settle_net = |member, amount, id| {
+        admin(Admin::SettleNet {
+            settlement: settlement(member, net, amount),
+            account: AccountId(id),
+        })
+    };
+    let record =
+        |currency| admin(Admin::RecordSettlement { settlement: settlement(payer, currency, 7) });
+    let next_day = vec![
+        choose(net, SettlementModel::Prefunded),
+        settle_net(payee, -7, 4001),
+        settle_net(payer, 7, 4000),
+        settle_net(payee, -7, 4001),
+        record(prefunded),
+        record(neither),
+        record(neither),
+    ];
+    [
+        block(height, Timestamp(0), &[operators_batch(500, day)]),
+        block(height.next(), Timestamp(0), &[operators_batch(600, next_day)]),
+    ]
 }
 
 /// Returns of a payment of 1: one that fits, one too many, one of no payment, and one with no evidence.

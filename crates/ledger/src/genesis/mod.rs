@@ -4,7 +4,7 @@ mod accounts;
 
 use kestrel_types::{
     AccountId, Amount, ClusterId, Credential, Currency, Digest, Globals, Header, Identity, KeyId,
-    MemberId, Policy, Refusal, RulesVersion, Timestamp,
+    MemberId, Policy, Refusal, RulesVersion, SettlementModel, Timestamp,
 };
 use parking_lot::Mutex;
 
@@ -39,6 +39,8 @@ pub struct Genesis {
     pub policy: Policy,
     /// Every account.
     pub accounts: Vec<GenesisAccount>,
+    /// How some currencies are settled.
+    pub settlement_models: Vec<(Currency, SettlementModel)>,
 }
 
 /// A member that exists from the start.
@@ -86,6 +88,9 @@ pub enum GenesisError {
          most {CLOSE_POSITIONS_MAX}: have fewer members, or give some currencies a ledger of their own"
     )]
     Positions(usize),
+    /// Older rules have none.
+    #[error("a settlement model needs rules 4")]
+    SettlementModel,
     /// An account breaks a rule.
     #[error("account {0}: {rule}", rule = .1.explanation())]
     Account(AccountId, Refusal),
@@ -103,8 +108,17 @@ impl Ledger {
         genesis: Genesis,
         options: Options,
     ) -> Result<Self, GenesisError> {
-        let Genesis { cluster, secret, time, limits, members, credentials, policy, accounts } =
-            genesis;
+        let Genesis {
+            cluster,
+            secret,
+            time,
+            limits,
+            members,
+            credentials,
+            policy,
+            accounts,
+            settlement_models,
+        } = genesis;
         if !limits.member.is_valid() {
             return Err(GenesisError::Limits);
         }
@@ -130,6 +144,12 @@ impl Ledger {
         }
         if state.positions.rows().len() > CLOSE_POSITIONS_MAX {
             return Err(GenesisError::Positions(state.positions.rows().len()));
+        }
+        if rules < RulesVersion::V4 && !settlement_models.is_empty() {
+            return Err(GenesisError::SettlementModel);
+        }
+        for (currency, model) in settlement_models {
+            state.set_settlement_model(currency, model).expect("no position is open");
         }
         let header = Header { cluster, time, rules, next_rules: rules, ..Header::default() };
         Self::from_rows(

@@ -56,7 +56,11 @@ impl Rules<'_> {
                 Ok(())
             }
             Admin::CloseDay { date } => self.close_day(date),
-            Admin::RecordSettlement { ref settlement } => self.record_settlement(settlement),
+            Admin::RecordSettlement { ref settlement } => self.settle(settlement, None),
+            Admin::SettleNet { ref settlement, account } => self.settle(settlement, Some(account)),
+            Admin::SetSettlementModel { currency, model } => {
+                state.set_settlement_model(currency, model)
+            }
             Admin::SetLimits { member, change } => state.set_limits(member, change),
             Admin::SetOfferLimit { member, offers_max } => self.set_offer_limit(member, offers_max),
             Admin::RetireClients { member, first, last } => self.retire(member, first, last),

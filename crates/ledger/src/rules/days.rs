@@ -1,11 +1,10 @@
-//! Closing a business day, and settling the net positions that it leaves.
+//! Closing a business day.
 //!
 //! A day is whole blocks, so that statements by height agree with it. The close reads no account, unless a currency
 //! is running out of room. What it finds goes into the history with its block, and the state keeps only how the next day opens.
 
 use kestrel_types::{
     Amount, BusinessDate, ClosedDay, Currency, Day, LastClose, MemberId, Refusal, RulesVersion,
-    Settlement,
 };
 
 use super::{Rules, Verdict, require};
@@ -37,7 +36,7 @@ impl Rules<'_> {
         require(fits, Refusal::LedgerFull)
     }
 
-    fn is_closing(&self) -> bool {
+    pub(super) fn is_closing(&self) -> bool {
         self.globals.last_close.height == self.height
     }
 
@@ -61,30 +60,8 @@ impl Rules<'_> {
         let money = supplies.rows().iter().map(|it| (it.currency, Amount(it.money as u64)));
         let day =
             Day { date: self.globals.last_close.date, ..previous.open_day(self.height, self.now) };
-        Some(Box::new(ClosedDay { day, positions: positions.collect(), money: money.collect() }))
-    }
-
-    /// What a partial settlement leaves is part of the position at the next close.
-    pub(super) fn record_settlement(&mut self, settlement: &Settlement) -> Verdict {
-        let Settlement { member, currency, date, amount, .. } = *settlement;
-        require(amount.0 != 0, Refusal::ZeroAmount)?;
-        self.state.member(member).ok_or(Refusal::UnknownMember)?;
-        require(Some(date) == self.globals.last_close.date, Refusal::NotLastClose)?;
-        require(!self.is_closing(), Refusal::CloseInProgress)?;
-        let slot = self.state.positions.slots().get(&(member, currency));
-        let slot = *slot.ok_or(Refusal::ExceedsPosition)?;
-        let BookRow { opening, settled, .. } = self.state.books[slot];
-        require(settled == 0, Refusal::AlreadySettled)?;
-        let due = opening.net_debit.0;
-        require((due.min(0)..=due.max(0)).contains(&amount.0), Refusal::ExceedsPosition)?;
-        // The net debit parts from the balances by this much, so the supply no longer bounds it.
-        let supply = self.state.supply(currency);
-        let size = self.state.supplies[supply].room_for(Amount(amount.0.unsigned_abs()));
-        let size = size.ok_or(Refusal::SupplyExceeded)?;
-
-        self.state.supplies.edit(supply).retired += size;
-        self.state.books.edit(slot).settled = amount.0;
-        self.state.positions.edit(slot).net_debit -= amount.0;
-        Ok(())
+        let closed = ClosedDay { day, positions: positions.collect(), money: money.collect() };
+        self.state.clear_prefunded_positions();
+        Some(Box::new(closed))
     }
 }

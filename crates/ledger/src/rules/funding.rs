@@ -2,7 +2,8 @@
 //! position and counts against no cap.
 
 use kestrel_types::{
-    AccountId, Amount, EventKind, LedgerEvent, MemberId, Reference, Refusal, Withdrawal,
+    AccountId, Amount, EventKind, LedgerEvent, MemberId, Reference, Refusal, SettlementModel,
+    Withdrawal,
 };
 
 use super::{Rules, Verdict, require};
@@ -17,6 +18,10 @@ impl Rules<'_> {
         require(amount.0 != 0, Refusal::ZeroAmount)?;
         let slot = self.state.unclosed(account)?;
         require(self.state.accounts[slot].status.can_be_paid(), Refusal::AccountFrozen)?;
+        self.add_money(slot, amount)
+    }
+
+    pub(super) fn add_money(&mut self, slot: Slot, amount: Amount) -> Verdict {
         let supply = self.state.supply_of(slot);
         let amount = supply.room_for(amount).ok_or(Refusal::SupplyExceeded)?;
         supply.money += amount;
@@ -35,29 +40,46 @@ impl Rules<'_> {
         require(status.can_pay(), Refusal::AccountFrozen)?;
         // The balance may have come from an overdraft on another of the member's accounts.
         let (book, position) = (&self.state.books[position], &self.state.positions[position]);
-        let free = (balance - held).min(book.balance(position) - position.held);
-        let sum = i64::try_from(amount.0).ok().filter(|sum| *sum <= free);
-        let sum = sum.ok_or(Refusal::InsufficientFunds)?;
+        let mut own = i128::from(book.balance(position) - position.held);
+        if self.state.settlement_model(currency) == Some(SettlementModel::Net) {
+            own -= book.unsettled_credit(position);
+        }
+        require(
+            i128::from(amount.0) <= own.min((balance - held).into()),
+            Refusal::InsufficientFunds,
+        )?;
+        let event = self.remove_money(slot, amount, reference)?;
+        self.events.push(event);
+        Ok(())
+    }
+
+    /// Returns the event that tells the operator to pay it out.
+    pub(super) fn remove_money(
+        &mut self,
+        slot: Slot,
+        amount: Amount,
+        reference: &str,
+    ) -> Result<LedgerEvent, Refusal> {
         // Other members' overdrafts can make a balance larger than all the money that was issued.
         let supply = self.state.supply_of(slot);
-        require(sum <= supply.money, Refusal::SupplyExceeded)?;
-
+        let sum = i64::try_from(amount.0).ok().filter(|sum| *sum <= supply.money);
+        let sum = sum.ok_or(Refusal::SupplyExceeded)?;
         supply.money -= sum;
         supply.retired += sum;
         let book = self.credit(slot, -sum);
         self.state.books.edit(book).withdrawn += sum;
-        self.events.push(LedgerEvent {
+        let AccountRow { id, owner, currency, .. } = self.state.accounts[slot];
+        Ok(LedgerEvent {
             index: self.index,
             kind: EventKind::Withdrawn,
-            payer: sender,
+            payer: owner,
             payee: MemberId::OPERATOR,
-            from: account,
+            from: id,
             to: AccountId::NONE,
             amount,
             currency,
             reference: Reference::new(Some(reference)),
-        });
-        Ok(())
+        })
     }
 }
 
@@ -79,7 +101,7 @@ impl State {
     /// more than the room that is left. That reads every account. A day must be ending, since its sums rely on the bound too.
     pub(super) fn recount_retired(&mut self) {
         for slot in 0..self.supplies.rows().len() as Slot {
-            let SupplyRow { currency, money, credit, retired } = self.supplies[slot];
+            let SupplyRow { currency, money, credit, retired, .. } = self.supplies[slot];
             if retired <= i64::MAX - money - credit - retired {
                 continue;
             }

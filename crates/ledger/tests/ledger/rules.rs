@@ -311,6 +311,107 @@ fn a_settlement_reduces_a_closing_position_once_and_frees_the_cap() {
 }
 
 #[test]
+fn a_prefunded_currency_has_no_settlements_and_its_close_frees_the_caps() {
+    run("
+        1 model prefunded             => refused:not_operator
+        0 model prefunded             => settled
+        0 cap 1 40                    => settled
+        1 pay 10>20:40                => settled
+        1 pay 12>22:7                 => settled
+        1 pay 10>20:1                 => refused:debit_cap_exceeded
+        0 end 1970-01-01              => settled
+        0 settle 1 1970-01-01 40      => refused:wrong_settlement_model
+        0 settle 1 1970-01-01 40 10   => refused:wrong_settlement_model
+        1 pay 10>20:41                => refused:debit_cap_exceeded
+        1 pay 10>20:40                => settled
+        day 1                         => 2: 60/40 sent 1:40 received 0:0 to 20/40
+        2 withdraw 20 180             => settled
+    ");
+}
+
+#[test]
+fn a_net_settlement_moves_the_balance_and_no_credit_is_withdrawn_before_it() {
+    run("
+        0 settle 1 1970-01-01 30 10   => refused:wrong_settlement_model
+        0 model net                   => settled
+        1 pay 10>20:30                => settled
+        2 withdraw 20 101             => refused:insufficient_funds
+        0 end 1970-01-01              => settled
+        2 withdraw 20 101             => refused:insufficient_funds
+        0 settle 1 1970-01-01 30      => refused:wrong_settlement_model
+        0 settle 1 1970-01-01 30 20   => refused:not_owner
+        0 settle 1 1970-01-01 30 12   => refused:currency_mismatch
+        0 settle 1 1970-01-01 30 99   => refused:unknown_account
+        0 settle 1 1970-01-01 31 10   => refused:exceeds_position
+        0 settle 1 1970-01-01 30 11   => settled
+        0 settle 1 1970-01-01 30 11   => refused:already_settled
+        account 11                    => 30 held 0 available 30
+        0 settle 2 1970-01-01 -20 20  => settled
+        day 2                         => 2: 130/-30 sent 0:0 received 0:0 to 110/-10
+        2 withdraw 20 101             => refused:insufficient_funds
+        2 withdraw 20 100             => settled
+    ");
+}
+
+#[test]
+fn a_net_credit_cannot_be_withdrawn_by_whoever_it_is_passed_on_to() {
+    run("
+        0 model net                   => settled
+        1 pay 10>20:100               => settled
+        2 pay 20>30:200               => settled
+        3 withdraw 30 101             => refused:insufficient_funds
+        0 end 1970-01-01              => settled
+        3 pay 30>11:50                => settled
+        1 withdraw 11 1               => refused:insufficient_funds
+        0 settle 1 1970-01-01 100 10  => settled
+        1 withdraw 10 100             => settled
+        1 withdraw 11 1               => refused:insufficient_funds
+    ");
+}
+
+/// The central bank has paid by then.
+#[test]
+fn a_net_settlement_is_recorded_although_the_account_is_frozen_and_the_credit_spent() {
+    run("
+        0 model net                   => settled
+        1 pay 10>20:30                => settled
+        0 end 1970-01-01              => settled
+        2 pay 20>30:130               => settled
+        0 freeze 20                   => settled
+        0 settle 2 1970-01-01 -30 20  => settled
+        day 2                         => 2: 130/-30 sent 1:130 received 0:0 to -30/130
+        0 thaw 20                     => settled
+        2 pay 20>30:1                 => refused:insufficient_funds
+    ");
+}
+
+#[test]
+fn a_settlement_model_changes_only_while_no_payment_could_be_paid_out_twice() {
+    run("
+        1 pay 10>20:30                => settled
+        0 end 1970-01-01              => settled
+        0 model net                   => refused:positions_unsettled
+        0 model prefunded             => settled
+        jump 86400000
+        0 end 1970-01-02              => settled
+        1 pay 10>30:5                 => settled
+        3 withdraw 30 101             => settled
+        0 model net                   => refused:positions_unsettled
+        jump 86400000
+        0 end 1970-01-03              => settled
+        1 pay 10>30:5                 => settled
+        0 model net                   => settled
+        jump 86400000
+        0 end 1970-01-04              => settled
+        0 model net                   => settled
+        0 settle 1 1970-01-04 5 10    => settled
+        0 model prefunded             => refused:positions_unsettled
+        0 settle 3 1970-01-04 -5 30   => settled
+        0 model prefunded             => settled
+    ");
+}
+
+#[test]
 fn a_days_sums_may_pass_64_bits() {
     let to_and_fro =
         "1 pay 10>20:9000000000000000000 => settled\n2 pay 20>10:9000000000000000000 => settled\n";
@@ -687,6 +788,9 @@ fn admin(words: &[&str]) -> Admin {
     if let ["end", date] = words {
         return Admin::CloseDay { date: parse(date) };
     }
+    if let ["model", model] = words {
+        return Admin::SetSettlementModel { currency: Currency::EUR, model: parse(model) };
+    }
     let (member, account, currency) = (parse(words[1]), parse(words[1]), Currency::EUR);
     match (words[0], &words[2..]) {
         ("member", []) => Admin::AddMember { member, name: "".into() },
@@ -708,6 +812,11 @@ fn admin(words: &[&str]) -> Admin {
             Admin::RecordSettlement {
                 settlement: Settlement { member, currency, date, amount, reference },
             }
+        }
+        ("settle", [date, amount, account]) => {
+            let (date, amount, reference) = (parse(date), parse(amount), "".into());
+            let settlement = Settlement { member, currency, date, amount, reference };
+            Admin::SettleNet { settlement, account: parse(account) }
         }
         ("cap", cap) => {
             Admin::SetDebitCap { member, currency, cap: cap.first().copied().map(parse) }

@@ -63,6 +63,7 @@ pub(crate) fn genesis_with(accounts: u64, balance: Amount) -> Ledger {
         members: (0..2).map(member).collect(),
         accounts: (1..=accounts).map(account).collect(),
         policy: Default::default(),
+        settlement_models: Vec::new(),
         credentials: Vec::new(),
     };
     Ledger::genesis(genesis, kestrel_ledger::Options::default()).unwrap()

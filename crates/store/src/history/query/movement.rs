@@ -1,6 +1,6 @@
 //! The payments that a settled request makes.
 
-use kestrel_types::{AccountId, Amount, Executed, Operation, PaymentId, ReturnOf};
+use kestrel_types::{AccountId, Admin, Amount, Executed, Operation, PaymentId, ReturnOf};
 
 /// Money that reached one account.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -40,9 +40,18 @@ impl<'a> Movement<&'a str> {
             ..new(Some(it.from), it.to, it.amount, it.reference.as_deref())
         });
         let funding = match operation.inner() {
-            Operation::Admin(admin) => {
-                admin.issue().map(|(to, amount, text)| new(None, to, amount, text))
-            }
+            Operation::Admin(admin) => match **admin {
+                Admin::SettleNet { settlement: ref it, account } => {
+                    let (from, to) = if it.amount.0 > 0 {
+                        (None, account)
+                    } else {
+                        (Some(account), AccountId::NONE)
+                    };
+                    let reference = Some(&*it.reference).filter(|text| !text.is_empty());
+                    Some(new(from, to, Amount(it.amount.0.unsigned_abs()), reference))
+                }
+                _ => admin.issue().map(|(to, amount, text)| new(None, to, amount, text)),
+            },
             Operation::Withdraw(it) => {
                 let reference = Some(&*it.reference).filter(|text| !text.is_empty());
                 Some(new(Some(it.account), AccountId::NONE, it.amount, reference))

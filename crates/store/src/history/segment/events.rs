@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! for each request that has an event, in order:
-//!   payee                                    of an offer or a withdrawal that settled
+//!   payee                                    of an offer, a withdrawal or a net payout that settled
 //!   from, to, amount, currency, reference    of an answer that was recorded
 //! each event that no request caused, whole
 //! ```
@@ -11,8 +11,8 @@
 //! which may be past retention.
 
 use kestrel_types::{
-    AccountId, Body, Currencies, Effect, EventKind, Executed, LedgerEvent, MemberId, OfferEnd,
-    Operation, Outcome, Reference,
+    AccountId, Admin, Amount, Body, Currencies, Effect, EventKind, Executed, LedgerEvent, MemberId,
+    OfferEnd, Operation, Outcome, Reference,
     codec::{self, Malformed, take, take_number},
 };
 
@@ -117,9 +117,32 @@ fn announced(
         Operation::Withdraw(ref it) => {
             (EventKind::Withdrawn, it.account, AccountId::NONE, it.amount, Some(&*it.reference))
         }
+        Operation::Admin(ref admin) => return paid_out(index, admin, bytes),
         _ => return Ok(None),
     };
     let (payee, reference) = (take(bytes)?, Reference::new(text));
     let currency = currencies.of(index as usize, 0).ok_or(Malformed)?;
     Ok(Some(LedgerEvent { index, kind, payer, payee, from, to, amount, currency, reference }))
+}
+
+/// The event by which a member is told that a settlement has taken its credit out of the ledger.
+fn paid_out(
+    index: u32,
+    admin: &Admin,
+    bytes: &mut &[u8],
+) -> Result<Option<LedgerEvent>, Malformed> {
+    Ok(match *admin {
+        Admin::SettleNet { settlement: ref it, account } if it.amount.0 < 0 => Some(LedgerEvent {
+            index,
+            kind: EventKind::Withdrawn,
+            payer: it.member,
+            payee: take(bytes)?,
+            from: account,
+            to: AccountId::NONE,
+            amount: Amount(it.amount.0.unsigned_abs()),
+            currency: it.currency,
+            reference: Reference::new(Some(&it.reference)),
+        }),
+        _ => None,
+    })
 }

@@ -1,0 +1,112 @@
+//! What becomes of the net positions that a close leaves, under each [`SettlementModel`].
+//!
+//! A payment moves balances and net debits alike. So its payee must get it either as a balance to withdraw, or as a
+//! settlement, and never as both.
+
+use kestrel_types::{
+    AccountId, Amount, Currency, LedgerEvent, Refusal, Settlement, SettlementModel,
+};
+
+use super::{Rules, Verdict, require};
+use crate::{position_tables::BookRow, state::State, storage::Slot};
+
+impl Rules<'_> {
+    /// What a partial settlement leaves is part of the position at the next close. Only a net currency's has an account.
+    pub(super) fn settle(
+        &mut self,
+        settlement: &Settlement,
+        account: Option<AccountId>,
+    ) -> Verdict {
+        let Settlement { member, currency, date, amount, .. } = *settlement;
+        require(amount.0 != 0, Refusal::ZeroAmount)?;
+        self.state.member(member).ok_or(Refusal::UnknownMember)?;
+        let model = account.map(|_| SettlementModel::Net);
+        require(self.state.settlement_model(currency) == model, Refusal::WrongSettlementModel)?;
+        require(Some(date) == self.globals.last_close.date, Refusal::NotLastClose)?;
+        require(!self.is_closing(), Refusal::CloseInProgress)?;
+        let slot = self.state.positions.slots().get(&(member, currency));
+        let slot = *slot.ok_or(Refusal::ExceedsPosition)?;
+        let BookRow { opening, settled, .. } = self.state.books[slot];
+        require(settled == 0, Refusal::AlreadySettled)?;
+        let due = opening.net_debit.0;
+        require((due.min(0)..=due.max(0)).contains(&amount.0), Refusal::ExceedsPosition)?;
+        let Some(account) = account else { return self.state.clear_net_debit(slot, amount.0) };
+        self.move_balance(settlement, account)?;
+        self.state.reduce_net_debit(slot, amount.0);
+        Ok(())
+    }
+
+    /// The money has already moved elsewhere, so neither a freeze nor a lack of funds refuses this.
+    fn move_balance(&mut self, settlement: &Settlement, account: AccountId) -> Verdict {
+        let slot = self.state.unclosed(account)?;
+        let row = &self.state.accounts[slot];
+        require(row.owner == settlement.member, Refusal::NotOwner)?;
+        require(row.currency == settlement.currency, Refusal::CurrencyMismatch)?;
+        let amount = Amount(settlement.amount.0.unsigned_abs());
+        if settlement.amount.0 > 0 {
+            return self.add_money(slot, amount);
+        }
+        let event = self.remove_money(slot, amount, &settlement.reference)?;
+        // The operator pays out each withdrawal that it is told of, and this one has been paid.
+        self.events.push(LedgerEvent { payee: settlement.member, ..event });
+        Ok(())
+    }
+}
+
+impl State {
+    pub(super) fn settlement_model(&self, currency: Currency) -> Option<SettlementModel> {
+        self.supplies[*self.supplies.slots().get(&currency)?].model
+    }
+
+    /// A change to or from net settlement waits until no payment could be paid out in both ways, or in neither.
+    pub(crate) fn set_settlement_model(
+        &mut self,
+        currency: Currency,
+        model: SettlementModel,
+    ) -> Verdict {
+        let net = SettlementModel::Net;
+        if (self.settlement_model(currency) == Some(net)) != (model == net) {
+            let rows = self.positions.rows().iter().zip(self.books.rows());
+            for (position, book) in rows.filter(|(it, _)| it.currency == currency) {
+                let credit = book.unsettled_credit(position);
+                let has_withdrawn_credit =
+                    book.withdrawn > 0 && credit > book.balance(position).max(0).into();
+                require(
+                    book.due() == 0 && !(model == net && has_withdrawn_credit),
+                    Refusal::PositionsUnsettled,
+                )?;
+            }
+        }
+        let slot = self.supply(currency);
+        self.supplies.edit(slot).model = Some(model);
+        Ok(())
+    }
+
+    /// Frees the caps of every prefunded currency, in a day that has just opened.
+    pub(super) fn clear_prefunded_positions(&mut self) {
+        for slot in 0..self.positions.rows().len() as Slot {
+            let (currency, net_debit) =
+                (self.positions[slot].currency, self.positions[slot].net_debit);
+            if net_debit != 0 && self.settlement_model(currency) == Some(SettlementModel::Prefunded)
+            {
+                // If the currency has no room left, a later close clears the position.
+                _ = self.clear_net_debit(slot, net_debit);
+            }
+        }
+    }
+
+    /// The net debit parts from the balances by this much, so the supply no longer bounds it.
+    fn clear_net_debit(&mut self, slot: Slot, amount: i64) -> Verdict {
+        let supply = self.supply(self.positions[slot].currency);
+        let size = self.supplies[supply].room_for(Amount(amount.unsigned_abs()));
+        let size = size.ok_or(Refusal::SupplyExceeded)?;
+        self.supplies.edit(supply).retired += size;
+        self.reduce_net_debit(slot, amount);
+        Ok(())
+    }
+
+    fn reduce_net_debit(&mut self, slot: Slot, amount: i64) {
+        self.books.edit(slot).settled = amount;
+        self.positions.edit(slot).net_debit -= amount;
+    }
+}
