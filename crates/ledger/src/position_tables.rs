@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_types::{Amount, Balance, Currency, DayPosition, MemberId, PositionTotals, Turnover};
+use kestrel_types::{
+    Amount, Balance, Currency, DayPosition, MemberId, PositionTotals, Turnover,
+    codec::{self, Malformed},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -13,8 +16,13 @@ use crate::{
     storage::{Hashed, Index, Row, Slot},
 };
 
-/// The bits of [`PositionRow::sent`] that hold the sum. The other 40 count a day of 12 million payments a second.
+/// The bits of [`PositionRow::sent`] that hold the sum. The other 40 hold the count.
 const SUM_BITS: u32 = 88;
+
+/// The counters are looked at once in so many requests, which add far less than [`CARRIED_COUNT_MIN`] to a count.
+pub(crate) const CARRY_EVERY_REQUESTS: u64 = 1 << 32;
+/// Half of what 40 bits can count.
+const CARRIED_COUNT_MIN: u64 = 1 << (u128::BITS - SUM_BITS - 1);
 
 /// As many smaller payments as a day can count fill only a quarter of its sum.
 pub(crate) const HUGE_PAYMENT: i64 = 1 << (SUM_BITS - 2 - (u128::BITS - SUM_BITS));
@@ -110,6 +118,9 @@ pub(crate) struct BookRow {
     pub(crate) withdrawn: i64,
     /// Zero until the settlement of the last close is recorded.
     pub(crate) settled: i64,
+    /// The open day's payments to others that were [carried](Self::carry) out of the position's counter.
+    #[serde(skip)]
+    carried: Turnover,
 }
 
 impl BookRow {
@@ -117,7 +128,17 @@ impl BookRow {
     pub(crate) fn opening_at(position: &PositionRow, balance: Balance) -> Self {
         let PositionRow { member, currency, net_debit, sent, received, .. } = *position;
         let opening = PositionTotals { balance, net_debit: Balance(net_debit) };
-        Self { member, currency, opening, sent, received, issued: 0, withdrawn: 0, settled: 0 }
+        Self {
+            member,
+            currency,
+            opening,
+            sent,
+            received,
+            issued: 0,
+            withdrawn: 0,
+            settled: 0,
+            carried: Turnover::default(),
+        }
     }
 
     /// What the member has paid others in the open day, less what they have paid it.
@@ -145,13 +166,29 @@ impl BookRow {
     /// Whether the member has paid others less than half of what the open day's sum can hold.
     #[cold]
     pub(crate) fn has_room_for_huge_payments(&self, position: &PositionRow) -> bool {
-        self.day(position).sent.sum < 1 << (SUM_BITS - 1)
+        self.sent(position).sum < 1 << (SUM_BITS - 1)
+    }
+
+    /// The open day's payments to others.
+    fn sent(&self, position: &PositionRow) -> Turnover {
+        let (sent, Turnover { count, sum }) = (position.sent.wrapping_sub(self.sent), self.carried);
+        Turnover { count: count + (sent >> SUM_BITS) as u64, sum: sum + sent % (1 << SUM_BITS) }
+    }
+
+    /// This book with all of those taken out of the position's counter, if that is half full. Otherwise the count
+    /// would wrap on a ledger that seldom closes a day.
+    pub(crate) fn carry(&self, position: &PositionRow) -> Option<Self> {
+        let carried = self.sent(position);
+        (carried.count - self.carried.count >= CARRIED_COUNT_MIN).then_some(Self {
+            sent: position.sent,
+            carried,
+            ..*self
+        })
     }
 
     /// The open day so far.
     pub(crate) fn day(&self, position: &PositionRow) -> DayPosition {
-        let sent = position.sent.wrapping_sub(self.sent);
-        let sent = Turnover { count: (sent >> SUM_BITS) as u64, sum: sent % (1 << SUM_BITS) };
+        let sent = self.sent(position);
         let received = Turnover {
             count: position.received.wrapping_sub(self.received),
             sum: sent.sum.wrapping_add_signed(-self.net_sent(position)),
@@ -186,15 +223,34 @@ impl Row for BookRow {
     }
 
     fn leaf(&self) -> Self::Leaf {
-        let Self { member, currency, opening, sent, received, issued, withdrawn, settled } = *self;
+        let Self { member, currency, opening, sent, received, issued, withdrawn, settled, carried } =
+            *self;
         let [balance, net_debit, issued, withdrawn, settled] =
             [opening.balance.0, opening.net_debit.0, issued, withdrawn, settled]
                 .map(i64::cast_unsigned);
         let (low, high) = (sent as u64, (sent >> 64) as u64);
         leaf(
             [member.0, balance, net_debit, low, high, received, issued, withdrawn, settled],
-            &currency.letters(),
+            &[&currency.letters()[..], &carried.count.to_le_bytes(), &carried.sum.to_le_bytes()]
+                .concat(),
         )
+    }
+
+    /// A book that has carried nothing has the form of rules 3. `issued` is never negative, so its complement announces more.
+    fn encode(&self, _: &Self, bytes: &mut Vec<u8>) {
+        match self.carried.count {
+            0 => codec::encode_into(self, bytes),
+            _ => codec::encode_into(&(Self { issued: !self.issued, ..*self }, self.carried), bytes),
+        }
+    }
+
+    fn decode<'a>(_: &Self, bytes: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+        let (row, rest): (Self, _) = codec::decode_prefix(bytes)?;
+        if row.issued >= 0 {
+            return Ok((row, rest));
+        }
+        let (carried, rest) = codec::decode_prefix(rest)?;
+        Ok((Self { issued: !row.issued, carried, ..row }, rest))
     }
 }
 
@@ -216,5 +272,70 @@ impl Index<(MemberId, Currency)> for BookIndex {
 
     fn remove(&mut self, (member, _): (MemberId, Currency), slot: Slot) {
         self.0.entry(member).or_default().retain(|it| *it != slot);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::*;
+
+    use super::*;
+    use crate::{Ledger, Limits, Options, digest::GenesisParams, state::State};
+
+    /// The day's payments of a member that has made `count` of them, and makes as many again after one block that
+    /// passes a multiple of [`CARRY_EVERY_REQUESTS`].
+    fn sent_in_all(rules: RulesVersion, count: u64) -> (Turnover, BookRow) {
+        let (member, mut state) = (MemberId::OPERATOR, State::default());
+        state.add_member(member, "", MemberLimits::default()).unwrap();
+        let step = u128::from(count) << SUM_BITS | u128::from(3 * count);
+        let slot = state.position(member, Currency::EUR);
+        state.positions.edit(slot).sent = step;
+        let header = Header {
+            rules,
+            next_rules: rules,
+            requests_total: CARRY_EVERY_REQUESTS - 1,
+            ..Header::default()
+        };
+        let params = GenesisParams { secret: [0; 32], limits: Limits::default() };
+        let mut ledger =
+            Ledger::from_rows(header, params, Globals::default(), state, Options::default())
+                .unwrap();
+
+        let batch = Batch {
+            client: ClientId { member, number: 1 },
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: vec![Request { seq: Seq(1), operation: Operation::Release(HoldId(1)) }],
+            annex: Annex::default(),
+        };
+        let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
+        let bytes = Block::pack(
+            Timestamp(0),
+            &[0; 32],
+            &[Parcel { ticket, bytes: codec::encode(&batch).into() }],
+        );
+        ledger.execute(&[Block { id: BlockId { term: Term(1), height: Height(1) }, bytes }]);
+
+        let state = ledger.state.read();
+        let position = PositionRow { sent: step.wrapping_add(step), ..state.positions[slot] };
+        (state.books[slot].day(&position).sent, state.books[slot])
+    }
+
+    #[test]
+    fn a_days_count_of_payments_passes_40_bits() {
+        let count = (1 << 39) + 5;
+        let (sent, book) = sent_in_all(RulesVersion::V4, count);
+        assert_eq!(sent, Turnover { count: 2 * count, sum: u128::from(6 * count) });
+
+        let mut bytes = Vec::new();
+        book.encode(&book, &mut bytes);
+        assert!(BookRow::decode(&book, &bytes).is_ok_and(|it| it == (book, &[][..])));
+        assert_ne!(book.leaf(), BookRow { carried: Turnover::default(), ..book }.leaf());
+    }
+
+    #[test]
+    fn rules_3_keep_their_results_and_a_small_count_is_not_carried() {
+        assert_eq!(sent_in_all(RulesVersion::V3, (1 << 39) + 5).0.count, 10);
+        assert_eq!(sent_in_all(RulesVersion::V4, 7).1.carried, Turnover::default());
     }
 }

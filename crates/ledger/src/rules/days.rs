@@ -8,7 +8,10 @@ use kestrel_types::{
 };
 
 use super::{Rules, Verdict, require};
-use crate::{position_tables::BookRow, state::State};
+use crate::{
+    position_tables::{BookRow, CARRY_EVERY_REQUESTS},
+    state::State,
+};
 
 /// The most positions that a close records. They then take at most 11 MB, so their block still fits the
 /// 16 MiB in which it is sent to a backup or an archive.
@@ -38,6 +41,21 @@ impl Rules<'_> {
 
     pub(super) fn is_closing(&self) -> bool {
         self.globals.last_close.height == self.height
+    }
+
+    /// Keeps the open day's counts from wrapping. The block has `count` requests, which follow so many `earlier` ones.
+    pub(crate) fn carry_counts(&mut self, earlier: u64, count: u64) {
+        if self.version < RulesVersion::V4
+            || earlier % CARRY_EVERY_REQUESTS + count < CARRY_EVERY_REQUESTS
+        {
+            return;
+        }
+        let State { positions, books, .. } = &mut *self.state;
+        for (position, slot) in positions.rows().iter().zip(0..) {
+            if let Some(book) = books[slot].carry(position) {
+                *books.edit(slot) = book;
+            }
+        }
     }
 
     /// Ends the day that followed `previous`, if this block closes it. A block does this after its last request.
