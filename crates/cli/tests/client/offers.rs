@@ -178,7 +178,11 @@ async fn an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_ret
     try_join_all([0, 1].map(offer)).await.unwrap();
     // New ids push the first two out of the trial rules' table.
     for first in [1000, 2000, 3000, 4000] {
-        try_join_all((first..first + 300).map(|nth| bank.pay(id(nth), transfer()))).await.unwrap();
+        try_join_all(
+            (first..first + 300).map(|nth| bank.pay(id(nth), Operation::Transfer(transfer()))),
+        )
+        .await
+        .unwrap();
     }
     let later = try_join_all((2..10).map(offer)).await.unwrap();
     cluster.raise_floor(later[0].place.height).await.unwrap();

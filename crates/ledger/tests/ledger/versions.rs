@@ -136,3 +136,20 @@ fn a_block_says_what_it_did_not_read() {
     let torn = Block { bytes: block.bytes.slice(..50), ..block };
     assert_eq!(torn.open(OLD), Body { unread_bytes: 50, ..Body::default() });
 }
+
+/// A cut may drop the activation that a later batch needs.
+#[test]
+fn a_copy_holds_what_its_rules_read_and_a_batch_of_newer_rules_hides_no_other() {
+    let choose = Admin::SetSettlementModel { currency: Currency::EUR, model: SettlementModel::Net };
+    let batches = [batch(0, &[pay_one()]), batch(1, &[admin(choose)]), batch(2, &[pay_one()])];
+    let block = attested_block(Height(1), Timestamp(0), &Support::default(), &batches);
+    let read_copy = |made_under, read_under| {
+        let origin = (ClusterId::default(), made_under);
+        let bytes = block.copy_without(origin, &[], &[], &mut Default::default());
+        let body = Block { id: block.id, bytes }.open(read_under);
+        Vec::from_iter(body.requests().map(|(_, request)| request.seq.0))
+    };
+    assert_eq!(read_copy(RulesVersion::V4, RulesVersion::V4), [0, 1, 2]);
+    assert_eq!(read_copy(RulesVersion::V4, RulesVersion::V3), [0, 2]);
+    assert_eq!(read_copy(RulesVersion::V3, RulesVersion::V4), [0]);
+}
