@@ -5,6 +5,7 @@ The guide once had the net position paid at the central bank, and left the balan
 settlement model, and under none, the payee must get the money exactly once.
 """
 
+import re
 import uuid
 
 from desk import OPENING, PATIENT
@@ -41,11 +42,11 @@ def paid_out(port, *init):
         statement = site.api(0, f"/v1/accounts/{member}01/statement", member=member)
         assert int(statement["closing_balance"]) == OPENING + site.gained(f"{member}01"), statement
         assert ("RTGS-net" in site.run("feed", member)) == is_net
-    told, own = (site.api(0, "/v1/feed", member=member)["events"] for member in (0, 2))
-    assert sum(int(it["amount"]) for it in own) == OPENING + AMOUNT, own
+    told, own = (re.findall(r"withdrawn by member 2: (\d+)", site.run("feed", member)) for member in (0, 2))
+    assert sum(map(int, own)) == OPENING + AMOUNT, own
     site.run(f"backup --out backup {PATIENT}")
     site.run("audit backup")
-    return sum(int(it["amount"]) for it in told) - OPENING + (AMOUNT if codes[1] == 0 else 0)
+    return sum(map(int, told)) - OPENING + (AMOUNT if codes[1] == 0 else 0)
 
 
 sums = [paid_out(11000), paid_out(11010, "--prefunded", "EUR"), paid_out(11020, "--net", "EUR")]

@@ -183,7 +183,6 @@ fn settlements(height: Height) -> [Block; 2] {
             Operation::Transfer(Transfer::new(from, to, Amount(7))),
         ]);
     }
-    day.push(admin(Admin::CloseDay { date }));
     let settlement = |member, currency, amount| Settlement {
         member,
         currency,
@@ -199,7 +198,9 @@ fn settlements(height: Height) -> [Block; 2] {
     };
     let record =
         |currency| admin(Admin::RecordSettlement { settlement: settlement(payer, currency, 7) });
+    day.extend([admin(Admin::CloseDay { date }), record(neither)]);
     let next_day = vec![
+        settle_net(payer, 8, 4000),
         choose(net, SettlementModel::Prefunded),
         settle_net(payee, -7, 4001),
         settle_net(payer, 7, 4000),
