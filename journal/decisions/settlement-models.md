@@ -25,6 +25,13 @@ The payout's event names the member twice, so it stays out of the operator's fee
 
 Choosing a model and settling a net currency both need approvals where those are required, since they decide what can be withdrawn.
 
+## What a test of it found
+
+A creditor with a cap of zero could pass yesterday's credit on, withdraw all its own money, and still be paid at the central bank. The first version had netted the two days. Each day is settled by itself,
+so a credit of the last close now offsets neither the cap nor a withdrawal. A capped member's payment reads one more row for that.
+
+The old operation was first given the new refusal. A client of 0.3.0 took that for a malformed reply and retried for ever, so it now gets `exceeds_position`.
+
 ## What remains
 
 A program that calls `RecordSettlement` on a currency with no model still moves no balance, and gets no warning. Only its operator knows whether it moves the balances by itself.

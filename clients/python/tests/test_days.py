@@ -72,7 +72,7 @@ def test_a_net_settlement_moves_the_balance_and_has_a_receipt(tmp_path: Path) ->
         assert bank.submit(1, 1, Transfer(101, 201, 30)).settled
         assert operator.submit(1, 2, close_day(MONDAY)).settled
         unmoved = operator.submit(1, 3, record_settlement(2, "EUR", MONDAY, -30))
-        assert unmoved.refusal == "wrong_settlement_model"
+        assert unmoved.refusal == "exceeds_position"
 
         settled = operator.submit(1, 4, settle_net(2, "EUR", MONDAY, -30, "RTGS-1", account=201))
         for decision in chosen, settled:

@@ -151,10 +151,10 @@ impl BookRow {
         self.opening.net_debit.0 - self.settled
     }
 
-    /// What settlements may yet take from the member's balances. Today's credit counts even beside an earlier
-    /// debit, which the member may fail to pay.
+    /// What settlements may yet take from the member's balances. Each day is settled by itself, so a debit of
+    /// one, which the member may fail to pay, does not offset a credit of the other.
     pub(crate) fn unsettled_credit(&self, position: &PositionRow) -> i128 {
-        -self.net_sent(position).min(position.net_debit.into()).min(0)
+        -i128::from(self.due().min(0)) - self.net_sent(position).min(0)
     }
 
     /// The sum of the balances of the member's accounts.

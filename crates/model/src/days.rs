@@ -117,6 +117,15 @@ impl Model {
         own.filter(|_| self.models.get(&currency) == Some(&Net)).map_or(0, unsettled_credit)
     }
 
+    /// What the member is yet to be paid elsewhere for the last day.
+    pub(crate) fn awaited_payout(&self, position: &crate::Position) -> i128 {
+        if self.models.get(&position.currency) == Some(&Net) {
+            credit_of_last_close(position)
+        } else {
+            0
+        }
+    }
+
     pub(crate) fn set_settlement_model(
         &mut self,
         currency: Currency,
@@ -159,7 +168,7 @@ impl Model {
         refuse_if([
             (amount == 0, ZeroAmount),
             (self.limits(member).is_none(), UnknownMember),
-            (!suits_model, WrongSettlementModel),
+            (!suits_model, if account.is_some() { WrongSettlementModel } else { ExceedsPosition }),
             (last.date != Some(date), NotLastClose),
             (last.height > self.header.height, CloseInProgress),
             (today.settled.0 != 0, AlreadySettled),
@@ -215,5 +224,9 @@ impl Model {
 
 fn unsettled_credit(position: &crate::Position) -> i128 {
     let today = position.today.received.sum as i128 - position.today.sent.sum as i128;
-    today.max(-position.net_debit).max(0)
+    today.max(0) + credit_of_last_close(position)
+}
+
+fn credit_of_last_close(position: &crate::Position) -> i128 {
+    0.max(i128::from(position.today.settled.0) - i128::from(position.today.opening.net_debit.0))
 }

@@ -116,7 +116,7 @@ impl Model {
         let position = *self.position(from.owner, from.currency);
         let passes_cap = position.cap.is_some_and(|cap| {
             let held = self.held_for_others(from.owner, from.currency);
-            position.net_debit + held + amount > cap.0.into()
+            position.net_debit + self.awaited_payout(&position) + held + amount > cap.0.into()
         });
         refuse_if([
             (unreserved(&from) - amount < -i128::from(from.overdraft.0), InsufficientFunds),

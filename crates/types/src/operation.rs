@@ -311,7 +311,8 @@ impl Operation {
             Self::Withdraw(_) | Self::Offer { .. } | Self::Accept { .. } | Self::Reject { .. } => {
                 RulesVersion::V2
             }
-            Self::Identified(_) | Self::Return(_) | Self::InCurrency(_) => RulesVersion::V2,
+            Self::Return(_) => RulesVersion::V2,
+            Self::Identified(_) | Self::InCurrency(_) => self.inner().since().max(RulesVersion::V2),
         }
     }
 

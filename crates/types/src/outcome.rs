@@ -165,8 +165,8 @@ refusals! {
     CloseInProgress "close_in_progress" None, "An earlier request of this block closes a day, which ends only with the block. Send a new request.";
     NotLastClose "not_last_close" None, "That is not the date of the last business day that was closed.";
     AlreadySettled "already_settled" None, "A settlement of this position is already recorded for that day.";
-    ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction.";
-    WrongSettlementModel "wrong_settlement_model" None, "The currency is not settled in that way. A prefunded one has no settlements, and only those of a net one name an account.";
+    ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction. Or the currency has a settlement model, and this kind of settlement moves no balance.";
+    WrongSettlementModel "wrong_settlement_model" None, "The currency's settlement model is not net.";
     PositionsUnsettled "positions_unsettled" None, "A position of the last close is not fully settled, or a member has withdrawn what it was paid today.";
 }
 

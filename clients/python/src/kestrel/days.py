@@ -109,7 +109,7 @@ def record_settlement(
     """The command that takes `amount` off the net debit that a member had at the last close.
 
     The amount is below zero for a member that was paid. A repeat is refused as `already_settled`.
-    It moves no balance, so it is refused once the currency has a settlement model: see `settle_net`.
+    It moves no balance, so a currency with a settlement model refuses it as `exceeds_position`.
     """
     settlement = operation_pb2.RecordSettlement(
         member=whole(member),

@@ -128,11 +128,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         } => {
             let amount = Balance(paid.unwrap_or(0) - received.unwrap_or(0));
             let settlement = Settlement { member, currency, date, amount, reference };
-            if move_no_balance {
-                Admin::RecordSettlement { settlement }
-            } else {
-                settle_net(&session, settlement, account).await?
-            }
+            settle(&session, settlement, account, move_no_balance).await?
         }
         Command::Statement { date, whose } => {
             let member = whose.member(&session);
@@ -147,11 +143,12 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     args.proposal.or_submit(&session, &args.numbering, admin).await
 }
 
-/// The command for a settlement that moves a balance. It fails unless the currency is net.
-async fn settle_net(
+/// The command that suits the currency's settlement model.
+async fn settle(
     session: &Session,
     settlement: Settlement,
     account: Option<AccountId>,
+    move_no_balance: bool,
 ) -> Result<Admin> {
     let Settlement { member, currency, .. } = settlement;
     let read =
@@ -161,7 +158,11 @@ async fn settle_net(
         format!("nothing was sent: member {member} has no position in {currency}")
     })?;
     match position.settlement_model {
-        Some(SettlementModel::Net) => {}
+        Some(SettlementModel::Net) => ensure!(
+            !move_no_balance,
+            "nothing was sent: {currency} is net, so its settlements move the balances. Leave out --move-no-balance"
+        ),
+        None if move_no_balance => return Ok(Admin::RecordSettlement { settlement }),
         Some(SettlementModel::Prefunded) => bail!(
             "nothing was sent: {currency} is prefunded, so it has no settlements. A payee takes its money out with \
              `kestrel withdraw`, and the close has freed the caps"

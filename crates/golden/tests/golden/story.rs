@@ -206,6 +206,10 @@ fn settlements(height: Height) -> [Block; 2] {
         settle_net(payer, 7, 4000),
         settle_net(payee, -7, 4001),
         record(prefunded),
+        admin(Admin::SettleNet {
+            settlement: settlement(payer, prefunded, 7),
+            account: AccountId(4002),
+        }),
         record(neither),
         record(neither),
     ];

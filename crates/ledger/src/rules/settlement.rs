@@ -20,8 +20,12 @@ impl Rules<'_> {
         let Settlement { member, currency, date, amount, .. } = *settlement;
         require(amount.0 != 0, Refusal::ZeroAmount)?;
         self.state.member(member).ok_or(Refusal::UnknownMember)?;
-        let model = account.map(|_| SettlementModel::Net);
-        require(self.state.settlement_model(currency) == model, Refusal::WrongSettlementModel)?;
+        let model = self.state.settlement_model(currency);
+        match account {
+            Some(_) => require(model == Some(SettlementModel::Net), Refusal::WrongSettlementModel)?,
+            // The clients of older releases can send this, so its refusal must be one that they know.
+            None => require(model.is_none(), Refusal::ExceedsPosition)?,
+        }
         require(Some(date) == self.globals.last_close.date, Refusal::NotLastClose)?;
         require(!self.is_closing(), Refusal::CloseInProgress)?;
         let slot = self.state.positions.slots().get(&(member, currency));
@@ -56,6 +60,15 @@ impl Rules<'_> {
 impl State {
     pub(super) fn settlement_model(&self, currency: Currency) -> Option<SettlementModel> {
         self.supplies[*self.supplies.slots().get(&currency)?].model
+    }
+
+    /// What counts against a position's cap. A credit of the last close that is to be paid out offsets nothing.
+    #[inline(always)]
+    pub(crate) fn exposure(&self, slot: Slot) -> i128 {
+        let (position, due) = (&self.positions[slot], self.books[slot].due());
+        let is_owed =
+            due < 0 && self.settlement_model(position.currency) == Some(SettlementModel::Net);
+        i128::from(position.net_debit + position.held) - i128::from(if is_owed { due } else { 0 })
     }
 
     /// A change to or from net settlement waits until no payment could be paid out in both ways, or in neither.

@@ -320,7 +320,7 @@ fn a_prefunded_currency_has_no_settlements_and_its_close_frees_the_caps() {
         1 pay 12>22:7                 => settled
         1 pay 10>20:1                 => refused:debit_cap_exceeded
         0 end 1970-01-01              => settled
-        0 settle 1 1970-01-01 40      => refused:wrong_settlement_model
+        0 settle 1 1970-01-01 40      => refused:exceeds_position
         0 settle 1 1970-01-01 40 10   => refused:wrong_settlement_model
         1 pay 10>20:41                => refused:debit_cap_exceeded
         1 pay 10>20:40                => settled
@@ -338,7 +338,7 @@ fn a_net_settlement_moves_the_balance_and_no_credit_is_withdrawn_before_it() {
         2 withdraw 20 101             => refused:insufficient_funds
         0 end 1970-01-01              => settled
         2 withdraw 20 101             => refused:insufficient_funds
-        0 settle 1 1970-01-01 30      => refused:wrong_settlement_model
+        0 settle 1 1970-01-01 30      => refused:exceeds_position
         0 settle 1 1970-01-01 30 20   => refused:not_owner
         0 settle 1 1970-01-01 30 12   => refused:currency_mismatch
         0 settle 1 1970-01-01 30 99   => refused:unknown_account
@@ -366,6 +366,22 @@ fn a_net_credit_cannot_be_withdrawn_by_whoever_it_is_passed_on_to() {
         0 settle 1 1970-01-01 100 10  => settled
         1 withdraw 10 100             => settled
         1 withdraw 11 1               => refused:insufficient_funds
+    ");
+}
+
+#[test]
+fn a_credit_that_is_to_be_paid_out_covers_no_payment_or_withdrawal_of_the_next_day() {
+    run("
+        0 model net                   => settled
+        0 cap 2 10                    => settled
+        1 pay 10>20:30                => settled
+        0 end 1970-01-01              => settled
+        2 pay 20>30:11                => refused:debit_cap_exceeded
+        2 pay 20>30:10                => settled
+        2 withdraw 20 91              => refused:insufficient_funds
+        2 withdraw 20 90              => settled
+        0 settle 2 1970-01-01 -30 20  => settled
+        day 2                         => 2: 130/-30 sent 1:10 received 0:0 to 0/10
     ");
 }
 
