@@ -189,7 +189,7 @@ impl Model {
     fn move_balance(&mut self, settlement: &Settlement, account: AccountId) -> Verdict {
         let (old, amount) = (self.unclosed(account)?, i128::from(settlement.amount.0));
         let (member, currency, size) =
-            (settlement.member, settlement.currency, Amount(amount.abs() as u64));
+            (settlement.member, settlement.currency, Amount(amount.unsigned_abs() as u64));
         refuse_if([
             (old.owner != member, NotOwner),
             (old.currency != currency, CurrencyMismatch),
