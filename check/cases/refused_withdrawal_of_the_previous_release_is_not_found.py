@@ -17,8 +17,10 @@ assert site.send(1, {"payment_id": str(uuid.uuid4()), "withdraw": withdrawal})[0
 height = 0
 while not any(site.data(0).rglob("history-*.index")):
     site.pay_up_to(height := height + 50)
-site.stop(0)
-site.start(0, program=KESTREL)
-assert site.ready(0)
+for _ in range(2):
+    site.stop(0)
+    site.start(0, program=KESTREL)
+    assert site.ready(0)
+assert site.log(0).count("indexing the history from before rules 3 again") == (not CONTROL)
 entries = site.api(0, "/v1/payments?reference=RTGS-out-1")["entries"]
 verdict(not entries and "a refused withdrawal is not found by its reference")
