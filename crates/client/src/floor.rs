@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_api::pb;
-use kestrel_types::{Admin, Answer, Digest, Height, MemberId, Operation, Outcome, Request};
+use kestrel_types::{Admin, Answer, Digest, Height, MemberId, Operation, Outcome, Request, Seq};
 
 use crate::{
     Client, Error,
@@ -63,6 +63,17 @@ impl Client {
             }
         }
         Err(Error::Retired)
+    }
+
+    /// Makes the ledger show that it has an archive, unless this key has done so before.
+    pub async fn mark_archived(&self) -> Result<(), Error> {
+        let client = self.identity().archive_mark(self.cluster()).number;
+        if self.next_seq(client).await? == Seq(1) {
+            // No floor is that low, so all rules refuse the command, which only uses up its number.
+            let refused = Admin::SetFloor { height: Height(0), parent: Digest::default() };
+            self.submit_next(client, &Operation::Admin(refused.into())).await?;
+        }
+        Ok(())
     }
 
     /// Sends an operation that may be repeated, under the client's next sequence number.

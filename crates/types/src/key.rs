@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::Range, str::FromStr, sync::Arc};
 
-use crate::{Digest, KeyId, MemberId, SigningKey};
+use crate::{ClientId, ClusterId, Digest, KeyId, MemberId, SigningKey};
 
 /// Who a request comes from, once its key has been checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize)]
@@ -16,6 +16,8 @@ pub struct Identity {
 impl KeyId {
     /// The operator's keys with these ids are archiver keys.
     pub const ARCHIVER: Range<Self> = Self(4_000_000_000)..Self(4_000_001_000);
+    /// A replica with no retention in its settings lets an archiver key free only blocks that are this old.
+    pub const ARCHIVER_KEEPS_DAYS: u64 = 7;
 }
 
 impl Identity {
@@ -38,6 +40,14 @@ impl Identity {
     /// clients. So it cannot use up the operator's sequence numbers, and it outlasts the retirement of a span.
     pub fn is_floor_client(self, number: u64) -> bool {
         number % (1 << 32) == self.floor_client()
+    }
+
+    /// The client whose first number an archiver with this key uses up, so that the ledger shows that it has an
+    /// archive. A restored cluster has another id, and so does not inherit the mark.
+    pub fn archive_mark(self, cluster: ClusterId) -> ClientId {
+        let [.., a, b, c, d] = cluster.0.0;
+        let high = u64::from(u32::from_le_bytes([a, b, c, d])) << 32;
+        ClientId { member: self.member, number: 1 << 63 | high | self.floor_client() }
     }
 }
 

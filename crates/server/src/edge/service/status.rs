@@ -87,6 +87,15 @@ impl Service {
             })?;
         let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
         let keys = self.stored_keys(request.read_keys.as_ref()).await?;
+        let is_archived = match request.read_keys {
+            Some(_) => Some(
+                self.gateway
+                    .inspect(|state, _| state.is_archived())
+                    .await
+                    .map_err(super::turned_away)?,
+            ),
+            None => None,
+        };
         self.gateway.recover(order);
         let stranded = status.stranded.unwrap_or_default();
         Ok(pb::RecoverResponse {
@@ -102,6 +111,7 @@ impl Service {
             certified_term: status.certified_term.0,
             blocks,
             keys,
+            is_archived,
             only_key: self.lockout().only_key().map(|key| key.0),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
         })

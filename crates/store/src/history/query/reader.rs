@@ -35,6 +35,11 @@ impl<D: Disk> HistoryReader<D> {
         Extent { missing_blocks: extent.missing_blocks + unreadable, ..extent }
     }
 
+    /// The size of the blocks from this height on, without indexes. The segment that holds it counts whole.
+    pub fn bytes_from(&self, height: Height) -> u64 {
+        self.shared.catalog.read().segments_from(height).map(|it| u64::from(it.summary.bytes)).sum()
+    }
+
     /// The first retained height.
     pub fn oldest(&self) -> Height {
         self.shared.catalog.read().oldest()
