@@ -45,7 +45,7 @@ impl Identity {
     /// The client whose first number an archiver with this key uses up, so that the ledger shows that it has an
     /// archive. A restored cluster has another id, and so does not inherit the mark.
     pub fn archive_mark(self, cluster: ClusterId) -> ClientId {
-        let [.., a, b, c, d] = cluster.0.0;
+        let [a, b, c, d, ..] = cluster.0.0;
         let high = u64::from(u32::from_le_bytes([a, b, c, d])) << 32;
         ClientId { member: self.member, number: 1 << 63 | high | self.floor_client() }
     }
