@@ -132,7 +132,13 @@ pub(super) fn run_init(
     let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);
     let ports: Vec<_> = ports.map(|address: SocketAddr| address.port().to_string()).collect();
     command.args(["--replicas", &addresses.len().to_string(), "--ports", &ports.join(",")]);
-    let output = command.arg("--dir").arg(dir).output()?;
+    let mut output = command.arg("--dir").arg(dir).output()?;
+    // A test that goes back to a backup means to give up whatever followed it.
+    if let Some((_, height)) =
+        String::from_utf8_lossy(&output.stderr).split_once("add --give-up-after ")
+    {
+        output = command.args(["--give-up-after", height.trim()]).output()?;
+    }
     ensure!(output.status.success(), "kestrel: {}", String::from_utf8_lossy(&output.stderr));
     // The members keep their keys, and the operator has a new one.
     for entry in old_keys.map(fs::read_dir).transpose()?.into_iter().flatten() {
