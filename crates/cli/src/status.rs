@@ -25,6 +25,8 @@ use crate::{
 
 /// Long enough for an election, and for reports of it to get round.
 const STALL_MIN: Duration = Duration::from_secs(3);
+const NO_ARCHIVER: &str = "The ledger shows no archiver, so no second program has checked its results. \
+    Run `kestrel archive`.";
 
 #[derive(clap::Args)]
 #[command(
@@ -59,6 +61,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let policy = newest.and_then(|it| it.policy);
     let ids_lack_since = reports.values().flatten().any(|it| it.ids_lack_since);
     let id_table_is_filling_up = reports.values().flatten().any(|it| it.id_table_is_filling_up);
+    // An archiver of release 0.3.0 leaves no mark.
+    let is_archived = reports.values().flatten().filter_map(|it| it.is_archived).max();
+    let is_archived = is_archived.map(|it| it || matches!(archiver, Some(Some(_))));
     let status = json!({
         "cluster": cluster,
         "health": health,
@@ -69,6 +74,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "policy": policy,
         "ids_lack_since": ids_lack_since,
         "id_table_is_filling_up": id_table_is_filling_up,
+        "is_archived": is_archived,
         "epoch": epoch,
         "erasable": erasable,
         "voters": Vec::from_iter(reports.ids().iter()),
@@ -94,6 +100,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     paragraphs.extend(ranking("Most refused", &reports, |usage| &usage.most_refused));
     paragraphs.extend(ids_lack_since.then(|| warn_of_bare_ids("`kestrel floor show` names them")));
     paragraphs.extend(id_table_is_filling_up.then(|| ID_TABLE_IS_FILLING_UP.into()));
+    paragraphs.extend((is_archived == Some(false)).then(|| NO_ARCHIVER.into()));
     paragraphs.extend(advice);
     show(json, &status, paragraphs.join("\n\n"))?;
     Ok(exit)

@@ -80,6 +80,7 @@ fn report(id: u8) -> Report {
         history_floor: Height(1),
         members_without_since: Vec::new(),
         ids_lack_since: false,
+        is_archived: None,
         id_table_is_filling_up: false,
         room: Default::default(),
         refuses_members: false,

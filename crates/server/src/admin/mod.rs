@@ -275,6 +275,7 @@ impl Admin {
             ids_lack_since: !members_without_since.is_empty(),
             members_without_since,
             id_table_is_filling_up: globals.is_some_and(|it| it.payment_ids.is_filling_up()),
+            is_archived: *dispatcher.metrics.is_archived.lock(),
             room: status.storage.room,
             refuses_members: status.storage.refuses_members,
             history_copy: self.gateway.history().copy_progress(),

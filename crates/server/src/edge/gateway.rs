@@ -318,7 +318,8 @@ impl Gateway {
     }
 
     /// Keeps the ledger's globals for the replica's report.
-    pub(crate) fn note_globals(&self, globals: Globals) {
+    pub(crate) fn note_globals(&self, globals: Globals, is_archived: bool) {
+        *self.dispatcher.metrics.is_archived.lock() = Some(is_archived);
         *self.dispatcher.metrics.globals.lock() = Some(globals);
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct Metrics {
     pub(crate) forgeries: Forgeries,
     /// That of a recent final state.
     pub(crate) globals: Mutex<Option<Globals>>,
+    /// Whether that state shows an archiver's mark.
+    pub(crate) is_archived: Mutex<Option<bool>>,
     answers: Family<Label, Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
@@ -71,6 +73,7 @@ impl Metrics {
             usage: Usage::default(),
             forgeries: Forgeries::new(),
             globals: Mutex::default(),
+            is_archived: Mutex::default(),
             answers: Family::default(),
             refusals: Family::default(),
             retries,

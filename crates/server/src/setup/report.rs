@@ -142,6 +142,9 @@ pub struct Report {
     /// Whether the ledger's table still has every payment id, but is over half full.
     #[serde(default)]
     pub id_table_is_filling_up: bool,
+    /// Whether the ledger shows that an archiver has followed it, if the replica says.
+    #[serde(default)]
+    pub is_archived: Option<bool>,
     /// The room on its disk.
     #[serde(default)]
     pub room: Room,

@@ -61,6 +61,7 @@ fn cluster(sketch: &str) -> Reports {
             history_floor: Height(1),
             members_without_since: Vec::new(),
             ids_lack_since: false,
+            is_archived: None,
             id_table_is_filling_up: false,
             room: Default::default(),
             refuses_members: false,

@@ -174,9 +174,9 @@ impl StreamWatcher {
         let keys = self.keys.clone();
         let look = gateway.inspect(move |state, _| {
             keys.sweep(state);
-            state.globals()
+            (state.globals(), state.is_archived())
         });
-        look.await.ok().map(|globals| gateway.note_globals(globals))
+        look.await.ok().map(|(globals, is_archived)| gateway.note_globals(globals, is_archived))
     }
 
     async fn tick(self: Arc<Self>, gateway: Gateway, cleared: watch::Sender<Height>) {
