@@ -1,11 +1,14 @@
-# Verdict: fails (disks)
+# Verdict: holds (disks)
 """Under 0.1.0, replica 2 was down for longer than the others' retention, so it has the last copy of the oldest blocks.
 
 What happens: the migration keeps those blocks as files, but no replica serves them, and a backup leaves them out.
-With --control the others keep everything.
+The operator follows the advice of `status`. With --control the others keep everything.
 """
 
+import re
+
 from disks_kit import CONTROL, OLD, Site, transfer, verdict
+from operator_kit import until
 
 MARK = "the-first-payment"
 site = Site(OLD, sets=["storage.snapshot_interval_blocks=100"])
@@ -31,6 +34,13 @@ site.apply(plan)
 assert site.holders(2, MARK)
 site.start(*site.all)
 assert site.ready(*site.all)
-site.run("backup", "--out", site.home / "backup")
-is_saved = any(MARK.encode() in it.read_bytes() for it in (site.home / "backup").iterdir())
+# No block of 0.1.0 has a payment id, so the hole must not stall a search for one.
+site.run("transfer", "--from", 101, "--to", 205, "--amount", 1, "--deadline-ms", 60_000, member=1)
+backup = site.home / "backup"
+site.run("backup", "--accept-missing", "--out", backup)
+is_saved = any(MARK.encode() in it.read_bytes() for it in backup.iterdir())
+if is_saved and not CONTROL:
+    advice = until("the advice", lambda: re.search("`kestrel (floor raise .*?)`", str(site.status().get("advice"))))
+    site.run(*advice[1].replace("BACKUP", str(backup)).split())
+    until("a healthy cluster", lambda: site.status().get("health") == "healthy")
 verdict(not is_saved and "the backup lacks a payment that replica 2 still has on its disk")

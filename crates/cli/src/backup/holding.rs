@@ -43,6 +43,10 @@ impl Blocks {
     }
 }
 
+pub(crate) fn name_blocks(runs: &[Blocks]) -> String {
+    super::name_missing(&Vec::from_iter(runs.iter().map(|it| (it.first, it.last))))
+}
+
 /// The options that give up these blocks.
 pub(crate) fn give_up_options(runs: &[Blocks]) -> String {
     Vec::from_iter(runs.iter().map(|it| format!("--give-up {}-{}", it.first, it.last))).join(" ")
@@ -82,7 +86,7 @@ pub(crate) fn require_held(
     highest.filter(|_| lacking.is_empty()).with_context(|| {
         format!(
             "what --kept-in names lacks {}. Name a backup that holds more, or add {} to lose them for good",
-            super::name_missing(&Vec::from_iter(lacking.iter().map(|it| (it.first, it.last)))),
+            name_blocks(&lacking),
             give_up_options(&lacking)
         )
     })

@@ -1,7 +1,7 @@
 //! Converts one replica by a plan.
 //!
 //! 1. Write the *fence*, a file that keeps both releases from starting.
-//! 2. Add the plan's blocks to the history, whose files keep their format. Set aside any below the floor.
+//! 2. Add the plan's blocks to the history, whose files keep their format.
 //! 3. Rename the old log and snapshots to `format1-*`, and note that in the fence.
 //! 4. Write a new log, which follows the migration block, and replace the genesis.
 //! 5. Remove the fence.
@@ -10,12 +10,12 @@
 
 use std::{fs, io, os::unix::fs::MetadataExt};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_format1::files::{Freshness, is_old};
 use kestrel_server::{MIGRATION_MARKER, StoppedReplica, first_header_file};
 use kestrel_store::{
     Disk, History, HistoryOptions, HistoryOwner, Life, Log, LogOptions, Nonce, Owner, RealDisk,
-    Salt, frame, history::SegmentFiles, snapshot::SnapshotFile,
+    Salt, frame, snapshot::SnapshotFile,
 };
 use kestrel_types::{BlockId, Digest, Generations, HardState, Height, Record, Term};
 use serde::{Deserialize, Serialize};
@@ -133,10 +133,7 @@ impl<'a> Conversion<'a> {
             }
             self.write_fence()?;
             self.forget_own_floor(&old)?;
-            self.set_expired_history_aside()?;
             self.extend_history(&old)?;
-            // The log may have held blocks below the floor too.
-            self.set_expired_history_aside()?;
             set_aside(data, "format1", replaced_files(data)?)?;
             self.fence.are_old_files_renamed = true;
             self.write_fence()?;
@@ -168,34 +165,6 @@ impl<'a> Conversion<'a> {
         let mut names = self.replica.data.list()?;
         names.retain(|name| name == "history-manifest" || name.starts_with("history-floor-"));
         set_aside(&self.replica.data, "format1", names)
-    }
-
-    /// A replica that was down for longer than the others' retention holds blocks below the floor.
-    /// Its start would delete them, and they may be the last copy.
-    fn set_expired_history_aside(&self) -> Result<()> {
-        let (data, floor) = (&self.replica.data, self.plan.summary.decision.floor);
-        let mut segments = SegmentFiles::list(data)?;
-        segments.retain(|it| *it.heights.start() < floor);
-        let first = segments.iter().map(|it| *it.heights.start()).min();
-        let last = segments.iter().map(|it| floor.previous().min(*it.heights.end())).max();
-        let Some((first, last)) = first.zip(last) else { return Ok(()) };
-        note(format!(
-            "Replica {} holds blocks from {first} to {last}, which do not join the history that the \
-             cluster keeps. They are no longer served, and stay in its data directory as \
-             `expired-history-*`. No backup will hold them, so keep those files.",
-            self.replica.config.id
-        ));
-        let mut names = Vec::new();
-        for segment in segments {
-            if *segment.heights.end() < floor {
-                // An interrupted run knows by the blocks that it has not finished.
-                names.extend([segment.index_file(), segment.blocks_file()]);
-            } else {
-                keep_copy(data, "expired", &segment.blocks_file())?;
-            }
-        }
-        names.retain(|name| data.path().join(name).exists());
-        Ok(set_aside(data, "expired", names)?)
     }
 
     /// Whatever the history still lacks afterwards, the running replica fetches from its peers.
@@ -273,6 +242,17 @@ fn require_covered(OldReplica { survey, .. }: &OldReplica<'_>, plan: &Plan) -> R
         !survey.end.is_some_and(has_gone_on) && !survey.is_final_beyond(last),
         "the cluster has run since it was surveyed, so the plan may lack payments. {PLAN_AGAIN}"
     );
+    // Its start would delete those blocks, which may be the last copy.
+    if let Some((first, _)) =
+        survey.history.runs.first().filter(|it| it.0 < decision.floor.max(Height(1)))
+    {
+        bail!(
+            "it holds blocks from {first} on, and the plan keeps only those from {} on. Nothing was changed here. \
+             If no converted replica has started, make a new plan with this replica's survey. Otherwise rename \
+             its data directory, keep that, and apply the plan again",
+            decision.floor
+        );
+    }
     Ok(())
 }
 

@@ -12,6 +12,10 @@ use kestrel_types::{
 use serde::{Deserialize, Serialize};
 
 use super::{LET_IT_SETTLE, survey::Survey};
+use crate::{
+    backup::holding::{Blocks, name_blocks},
+    output::note,
+};
 
 /// What the surveys come to.
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,7 +28,7 @@ pub(super) struct Decision {
     pub(super) term: Term,
     pub(super) timeline: Timeline,
     pub(super) generations: Generations,
-    /// The height from which the replicas together have retained every block, or zero for all.
+    /// The first height that is retained, or zero for all.
     pub(super) floor: Height,
     /// The median of the machines' clocks.
     pub(super) date: Timestamp,
@@ -69,11 +73,21 @@ pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision>
     let histories = surveys
         .iter()
         .map(|it| it.restored_history.as_ref().filter(|_| end.is_none()).unwrap_or(&it.history));
+    let histories = Vec::from_iter(histories.cloned());
+    let floor = floor(&histories);
+    let holes = holes(&histories, floor);
+    if !holes.is_empty() {
+        note(format_args!(
+            "The history has a hole: no replica's history holds {}. The blocks below it are kept. If `kestrel \
+             status` then calls those blocks lost, follow its advice.",
+            name_blocks(&holes)
+        ));
+    }
     Ok(Decision {
         end,
         counted: sound.iter().map(|it| it.replica).collect(),
         term: terms.fold(timeline.first_term, Ord::max).next(),
-        floor: floor(&Vec::from_iter(histories.cloned())),
+        floor,
         date: clocks[(clocks.len() - 1) / 2],
         timeline,
         generations,
@@ -109,20 +123,25 @@ fn require_quorum(sound: &[&Survey], surveyed: usize, replicas: usize) -> Result
     Ok(())
 }
 
-/// Blocks that no replica holds count as expired only as far as some replica gave them up. A run of blocks
-/// that ends below such blocks does not lower the floor, or they would count as lost for ever.
+/// Blocks count as expired only if some replica gave them up, and none holds them or any block below them.
 fn floor(histories: &[HistoryExtent]) -> Height {
     let expired = histories.iter().map(|it| it.expired_through).max().unwrap_or_default();
-    let runs = histories.iter().flat_map(|it| &it.runs);
-    let mut held = Vec::from_iter(runs.map(|&(first, last)| (last, first)));
-    held.sort_unstable();
-    let mut floor = expired.next();
-    for (last, first) in held.into_iter().rev() {
-        if last.next() >= floor {
-            floor = floor.min(first);
-        }
-    }
+    let floor =
+        histories.iter().flat_map(|it| &it.runs).map(|it| it.0).fold(expired.next(), Ord::min);
     if floor > Height(1) { floor } else { Height(0) }
+}
+
+/// The runs of blocks from `floor` on that lie in no history, and below one that does.
+fn holes(histories: &[HistoryExtent], floor: Height) -> Vec<Blocks> {
+    let held =
+        histories.iter().flat_map(|it| &it.runs).map(|&(first, last)| Blocks { first, last });
+    let held = Vec::from_iter(held);
+    let last = held.iter().map(|it| it.last).max().unwrap_or_default();
+    Blocks { first: floor.max(Height(1)), last }
+        .without(&held)
+        .into_iter()
+        .filter(|it| it.first <= it.last)
+        .collect()
 }
 
 #[cfg(test)]
@@ -236,22 +255,17 @@ mod tests {
     }
 
     #[test]
-    fn a_history_that_ends_below_expired_blocks_does_not_lower_the_floor() {
-        for (spans, expected) in [
-            ([(16, 71), (84, 200), (86, 200)], 84),
-            ([(1, 82), (84, 200), (86, 200)], 84),
-            ([(16, 83), (84, 200), (86, 200)], 16),
-            ([(16, 71), (60, 85), (86, 200)], 16),
+    fn a_history_that_ends_below_expired_blocks_lowers_the_floor_and_leaves_a_hole() {
+        for (spans, expected, hole) in [
+            ([(16, 71), (84, 200), (86, 200)], 16, Some("72-83")),
+            ([(1, 82), (84, 200), (86, 200)], 0, Some("83-83")),
+            ([(16, 83), (84, 200), (86, 200)], 16, None),
+            ([(16, 71), (60, 85), (86, 200)], 16, None),
         ] {
             let held = spans.map(|(first, last)| history(first - 1, [(first, last)]));
             assert_eq!(floor(&held), Height(expected), "{spans:?}");
+            let hole = Vec::from_iter(hole.map(|it| it.parse().unwrap()));
+            assert_eq!(holes(&held, floor(&held)), hole, "{spans:?}");
         }
-    }
-
-    #[test]
-    fn a_gap_that_no_replica_can_fill_lies_below_the_floor() {
-        let gapped = history(0, [(1, 50), (120, 200)]);
-        assert_eq!(floor(&[gapped.clone(), history(83, [(84, 200)])]), Height(84));
-        assert_eq!(floor(&[gapped, history(50, [(51, 200)])]), Height(0));
     }
 }

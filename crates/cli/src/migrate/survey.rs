@@ -92,7 +92,7 @@ impl<'a> OldReplica<'a> {
         let (cluster, replica) = (config.cluster, config.id);
         let genesis = OldSnapshot::open(home, genesis_name).ok().flatten().map(|it| *it.header());
         let log = OldLog::read(data, cluster, replica)?;
-        let history = HistoryExtent::read(std::slice::from_ref(data), cluster)?;
+        let mut history = HistoryExtent::read(std::slice::from_ref(data), cluster)?;
         let restored = Some(restored_history_dir(&config.home, cluster)).filter(|it| it.is_dir());
         let with_data = |dir| HistoryExtent::read(&[RealDisk::new(dir)?, data.clone()], cluster);
         // If old data was put back after a migration, the marker that shows it is of this release.
@@ -107,6 +107,17 @@ impl<'a> OldReplica<'a> {
             ensure!(header.cluster == cluster, "a snapshot or the genesis is of cluster {owner}");
         }
         let snapshot = snapshots.first().map(Header::id);
+        // After a power cut, the log may hold the only copy of a replica's first blocks.
+        if history.runs.is_empty() {
+            let below = history
+                .expired_through
+                .max(snapshot.or(genesis.map(|it| it.id())).unwrap_or_default().height);
+            history.runs.extend(
+                log.last_certified()
+                    .filter(|it| it.height > below)
+                    .map(|it| (below.next(), it.height)),
+            );
+        }
         // Only a genesis, and the blocks with which a restore leads up to it, have no leader.
         let was_led = |id: &BlockId| id.term > Term(0);
         let finals = [snapshot, log.last_certified(), history.last].into_iter().flatten();

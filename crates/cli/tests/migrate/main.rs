@@ -13,8 +13,8 @@ use std::{
 use anyhow::{Context, Result};
 use fixture::{Fixture, config, start};
 use kestrel_lab::cluster::copy_dir;
-use kestrel_store::{History, HistoryOptions, RealDisk};
-use kestrel_types::ReplicaId;
+use kestrel_store::{History, HistoryOptions, RealDisk, history::SegmentFiles};
+use kestrel_types::{Height, ReplicaId};
 use serde_json::{Value, json};
 
 const MIGRATE: &str = "migrate --dir .";
@@ -336,7 +336,7 @@ fn history_that_had_expired_is_below_the_floor_and_all_the_rest_is_kept() -> Res
 
 /// Replica 0 kept more than replica 1. With its oldest segment alone, it stands for one that was long down.
 #[test]
-fn blocks_that_expired_while_a_replica_was_down_do_not_count_as_lost() -> Result<()> {
+fn the_blocks_below_those_that_expired_while_a_replica_was_down_reach_a_backup() -> Result<()> {
     let mut fixture = Fixture::unpack("expired")?;
     fs::remove_dir_all(fixture.path("replica-2/data"))?;
     let mut segments = fixture.files()?;
@@ -344,15 +344,23 @@ fn blocks_that_expired_while_a_replica_was_down_do_not_count_as_lost() -> Result
         let name = path.to_string_lossy();
         name.contains("replica-0/") && name.ends_with(".blocks")
     });
-    let (_, oldest) = segments.pop_first().context("the replica has a history")?;
+    segments.pop_first().context("the replica has a history")?;
     segments.keys().try_for_each(fs::remove_file)?;
+    let oldest =
+        SegmentFiles::list(&RealDisk::new(fixture.path("replica-0/data"))?)?.remove(0).heights;
     fixture.run(MIGRATE)?;
     fixture.start(0..3)?;
+    let backup = fixture.run("backup --out ../holed --as 0 --accept-missing")?;
+    assert_eq!(backup["first_height"], json!(oldest.start()));
+    let [[first, last]]: [[Height; 2]; 1] = serde_json::from_value(backup["missing"].clone())?;
+    assert_eq!(first, oldest.end().next());
+    fixture.run(&format!(
+        "floor raise --as 0 --to {} --kept-in ../holed --give-up {first}-{last}",
+        last.next()
+    ))?;
     fixture.wait_until_healthy()?;
     fixture.check_answers()?;
     assert_eq!(fixture.run("backup --out ../after --as 0")?["whole"], true);
-    fixture.kill_all();
-    assert!(fixture.files()?.values().any(|bytes| *bytes == oldest), "the last copy was deleted");
     Ok(())
 }
 
