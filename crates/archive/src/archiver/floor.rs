@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_types::{Header, Height, Outcome, Refusal, Timestamp};
+use kestrel_types::{Header, Height, KeyId, Outcome, Refusal, Timestamp};
 
 use super::{Report, Session, scrubber};
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 const REVIEW_INTERVALS: u32 = 6;
 /// The floor rises by at most this many packs at once, so that a backlog frees space as it is worked off.
 const STEP_PACKS_MAX: usize = 256;
+const HELD_BACK: &str = "the replicas keep more than --keep-days or --keep-mib asks for, and by default a week. \
+    Set storage.retention_days or storage.retention_mib on each to match";
 const LOST_START: &str = "the archive has lost the record of its start";
 
 /// How much history stays on the replicas. A block may go once it is past either bound. With neither,
@@ -36,6 +38,19 @@ impl Retention {
         let age = days.map(|days| Duration::from_secs(days.saturating_mul(24 * 60 * 60)));
         Self { age, bytes: mib.map(|mib| mib.saturating_mul(1 << 20)) }
     }
+
+    fn frees(self, age: Duration, bytes_above: u64) -> bool {
+        self.age.is_some_and(|it| age >= it) || self.bytes.is_some_and(|it| bytes_above >= it)
+    }
+}
+
+/// A block leaves the replicas only if both of these free it.
+#[derive(Clone, Copy)]
+struct Bounds {
+    /// The archiver's own retention, or else that of the replica that it reads from.
+    wanted: Retention,
+    /// What that replica's gateway allows the archiver's key.
+    allowed: Retention,
 }
 
 #[derive(Default)]
@@ -91,8 +106,8 @@ impl Floor {
             "the archive has lost its sealed snapshots, and cannot be restored until it has another"
         );
         reach_down_to_floor(session, &report)?;
-        let retention = retention(session)?;
-        if retention == Retention::default() {
+        let bounds = bounds(session)?;
+        if bounds.wanted == Retention::default() {
             return Ok(false);
         }
         archive.copies.require_safe()?;
@@ -102,8 +117,13 @@ impl Floor {
             return Ok(false);
         }
         let freed = report.floor.previous();
-        let packs = self.expired(session, retention, freed, (executed, report.archived_time_us))?;
-        let Some(last) = packs.last() else { return Ok(false) };
+        let (packs, is_held_back) =
+            self.expired(session, bounds, freed, (executed, report.archived_time_us))?;
+        let is_more_due = || {
+            ensure!(!is_held_back, HELD_BACK);
+            Ok(packs.len() == STEP_PACKS_MAX)
+        };
+        let Some(last) = packs.last() else { return is_more_due() };
 
         session.rewrite_lost_records()?;
         archive.records()?.iter().try_for_each(|name| archive.copies.secure(name))?;
@@ -121,35 +141,38 @@ impl Floor {
         tracing::info!(height = %header.height.next(), "raised the floor");
         (self.raised_to, self.counted_from) = (header.height.next(), header.height);
         self.counted_bytes = self.counted_bytes.saturating_sub(sizes(freed, &packs).sum());
-        Ok(packs.len() == STEP_PACKS_MAX)
+        is_more_due()
     }
 
-    /// The packs above `freed` that are past retention.
+    /// The packs above `freed` that are past retention, and whether only the gateway keeps the next.
     fn expired(
         &mut self,
         session: &Session<'_>,
-        Retention { age, bytes }: Retention,
+        Bounds { wanted, allowed }: Bounds,
         freed: Height,
         (executed, now): (Height, Timestamp),
-    ) -> Result<Vec<Pack>> {
-        let mut bytes_above =
-            if bytes.is_some() { self.count(session, freed, executed)? } else { 0 };
+    ) -> Result<(Vec<Pack>, bool)> {
+        let mut bytes_above = if wanted.bytes.or(allowed.bytes).is_some() {
+            self.count(session, freed, executed)?
+        } else {
+            0
+        };
         let (mut finder, mut reached, mut packs) = (session.archive.finder(), freed, Vec::new());
         while reached < executed && packs.len() < STEP_PACKS_MAX {
             let pack = finder.holding(reached.next())?;
             let pack =
                 pack.with_context(|| format!("the archive lacks block {}", reached.next()))?;
             bytes_above = bytes_above.saturating_sub(size_above(&pack, reached));
-            let pack_age = Duration::from_micros(now.0.saturating_sub(pack.time.0));
-            let is_expired =
-                age.is_some_and(|age| pack_age >= age) || bytes.is_some_and(|it| bytes_above >= it);
-            if !is_expired || pack.last.height > executed {
+            let age = Duration::from_micros(now.0.saturating_sub(pack.time.0));
+            if !wanted.frees(age, bytes_above) || pack.last.height > executed {
                 break;
+            } else if !allowed.frees(age, bytes_above) {
+                return Ok((packs, true));
             }
             reached = pack.last.height;
             packs.push(pack);
         }
-        Ok(packs)
+        Ok((packs, false))
     }
 
     /// The size of the blocks above `freed`. Each call lists only the packs that are new.
@@ -214,13 +237,14 @@ fn reach_down_to_floor(session: &Session<'_>, report: &Report) -> Result<()> {
     session.archive.lower_start(floor)
 }
 
-/// The archiver's own bounds, or else those in the settings of the replica that it reads from.
-fn retention(session: &Session<'_>) -> Result<Retention> {
-    if session.options().retention != Retention::default() {
-        return Ok(session.options().retention);
-    }
-    let settings = RUNTIME.block_on(session.source.client().retention())?;
-    Ok(Retention::of(settings.days, settings.mib))
+fn bounds(session: &Session<'_>) -> Result<Bounds> {
+    let client = session.source.client();
+    let settings = RUNTIME.block_on(client.retention())?;
+    let is_set = |it: &Retention| *it != Retention::default();
+    let replicas = Some(Retention::of(settings.days, settings.mib)).filter(is_set);
+    let wanted = Some(session.options().retention).filter(is_set).or(replicas).unwrap_or_default();
+    let allowed = replicas.unwrap_or(Retention::of(Some(KeyId::ARCHIVER_KEEPS_DAYS), None));
+    Ok(Bounds { wanted, allowed: if client.identity().is_archiver() { allowed } else { wanted } })
 }
 
 /// Lets the replicas delete the blocks up to this one.

@@ -118,6 +118,7 @@ impl Archiver {
         self.progress.set_alarms(&archive.alarms()?);
         let head = source.head()?;
         enter_timeline(&mut archive, &source, &head)?;
+        source.mark_ledger()?;
         let (hole, lost_snapshot, failure) = Default::default();
         let session =
             Session { archiver: self, archive, source, head, hole, lost_snapshot, failure };

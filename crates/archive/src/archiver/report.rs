@@ -22,8 +22,8 @@ const LAG_MAX: Duration = Duration::from_mins(5);
 /// How the archiver is doing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
-    /// The cluster that it follows. An archiver of 0.2.0 does not say.
-    pub cluster: Option<ClusterId>,
+    /// The cluster that it follows.
+    pub cluster: ClusterId,
     /// The archive is whole up to this block.
     pub archived_height: Height,
     /// The time of that block.
@@ -132,7 +132,7 @@ pub(super) struct Progress {
 
 impl Progress {
     pub(super) fn new(copies: Arc<Copies>, cluster: ClusterId) -> Self {
-        let report = Report { cluster: Some(cluster), ..Report::default() }.into();
+        let report = Report { cluster, ..Report::default() }.into();
         let (snapshot_bytes, flaws_fixed) = Default::default();
         Self { copies, report, snapshot_bytes, stored_at: Instant::now().into(), flaws_fixed }
     }

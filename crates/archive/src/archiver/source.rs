@@ -80,6 +80,19 @@ impl<'a> Source<'a> {
         Ok(finality)
     }
 
+    /// Makes every later disk and backup show that an archive exists, which may hold more than they do.
+    pub(super) fn mark_ledger(&self) -> Result<()> {
+        match RUNTIME.block_on(self.client().mark_archived()) {
+            // A retirement cannot be undone, and an archive without a mark is better than none.
+            Err(Error::Retired) => tracing::warn!(
+                "the operator has retired this key's clients, so `recover` and `restore` will not ask for this archive"
+            ),
+            marked => marked
+                .context("cannot mark the ledger as archived, which takes an archiver's key")?,
+        }
+        Ok(())
+    }
+
     /// Fails unless the cluster is still in this timeline, and has got as far as the archive's `tip`.
     pub(super) fn require_reached(&self, tip: Option<Header>, known: &Header) -> Result<()> {
         let head = self.head()?;

@@ -26,6 +26,8 @@ const DEVICES_MIN: usize = 4;
 pub enum Medium {
     /// An object store, which replicates what it has acknowledged.
     Replicated,
+    /// An object store at this endpoint, which may be a single disk.
+    Store(String),
     /// Whatever is mounted at this path at the time of asking.
     Directory(PathBuf),
     /// One device with this name.
@@ -75,6 +77,14 @@ impl Location {
         Self::open(name)
     }
 
+    /// Takes the operator's word that an object store replicates. It changes nothing for a directory.
+    pub fn stated_to_replicate(self) -> Self {
+        match self.medium {
+            Medium::Store(_) => Self { medium: Medium::Replicated, ..self },
+            _ => self,
+        }
+    }
+
     /// Whether `name` stands for an archive, as opposed to a backup.
     pub fn is_archive(name: &str) -> bool {
         name.contains("://") || Path::new(name).join(super::CLUSTER).is_dir()
@@ -92,7 +102,9 @@ impl Location {
     pub(super) fn patience(&self, bytes: usize) -> Duration {
         const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
         match self.medium {
-            Medium::Replicated => Duration::from_secs(30 + bytes as u64 / BYTES_PER_SECOND_MIN),
+            Medium::Replicated | Medium::Store(_) => {
+                Duration::from_secs(30 + bytes as u64 / BYTES_PER_SECOND_MIN)
+            }
             _ => Duration::MAX,
         }
     }
@@ -115,6 +127,10 @@ impl Location {
             "there are no credentials for {name}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
              or set AWS_METADATA_ENDPOINT to use this machine's role"
         );
+        let endpoint =
+            [Key::S3Endpoint, Key::Endpoint].iter().find_map(|it| builder.get_config_value(it));
+        let medium =
+            endpoint.filter(|it| !is_amazons(it)).map_or(Medium::Replicated, Medium::Store);
         #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let provider = rustls::crypto::ring::default_provider();
         _ = provider.install_default();
@@ -128,8 +144,16 @@ impl Location {
         let bucket = builder.with_bucket_name(bucket).with_retry(retry).build();
         let bucket = bucket.with_context(|| format!("cannot use {name}"))?;
         let store = Arc::new(PrefixStore::new(bucket, prefix));
-        Ok(Self { name, store, medium: Medium::Replicated })
+        Ok(Self { name, store, medium })
     }
+}
+
+/// Whether this endpoint is Amazon's S3. Its customers' machines have names in the same domains.
+fn is_amazons(endpoint: &str) -> bool {
+    let host = endpoint.strip_prefix("https://").and_then(|it| it.split(['/', ':']).next());
+    let labels = host.and_then(|it| it.trim_end_matches(".cn").strip_suffix(".amazonaws.com"));
+    labels
+        .is_some_and(|it| it.split('.').any(|it| ["s3", "s3-fips", "s3-accelerate"].contains(&it)))
 }
 
 /// Fails, with the reason, unless an object that these locations hold may leave the replicas.
@@ -139,7 +163,7 @@ pub(super) fn require_safe<'a>(holders: impl IntoIterator<Item = &'a Location>) 
         let devices = match &location.medium {
             Medium::Replicated => return Ok(()),
             Medium::Directory(path) => devices_under(path).unwrap_or_default(),
-            Medium::Device(name) => [name.clone()].into(),
+            Medium::Store(name) | Medium::Device(name) => [name.clone()].into(),
         };
         if !devices.is_empty() && seen.is_disjoint(&devices) {
             seen.extend(devices);
@@ -148,8 +172,9 @@ pub(super) fn require_safe<'a>(holders: impl IntoIterator<Item = &'a Location>) 
     }
     ensure!(
         separate >= DEVICES_MIN,
-        "this archive is a backup, and frees nothing on the replicas. That takes an object store, or \
-         sound copies on {DEVICES_MIN} separate devices, and it has {separate}"
+        "this archive is a backup, and frees nothing on the replicas. That takes a store that replicates, or \
+         sound copies on {DEVICES_MIN} separate devices, and it has {separate}. A store other than Amazon's \
+         counts as one device, unless the archiver is given --store-replicates"
     );
     Ok(())
 }
@@ -206,7 +231,22 @@ mod tests {
         {
             assert!(open(keys).unwrap_err().to_string().contains("no credentials"), "{keys:?}");
         }
-        require_safe([&open(&[Key::AccessKeyId, Key::SecretAccessKey]).unwrap()]).unwrap();
+        let bucket = open(&[Key::AccessKeyId, Key::SecretAccessKey]).unwrap();
+        assert!(require_safe([&bucket; 4]).unwrap_err().to_string().contains("it has 1."));
+        require_safe([&bucket.stated_to_replicate()]).unwrap();
+    }
+
+    #[test]
+    fn only_amazons_own_store_is_known_to_replicate() {
+        for (endpoint, expected) in [
+            ("https://s3.eu-central-1.amazonaws.com", true),
+            ("https://ledger.s3.cn-north-1.amazonaws.com.cn:443/", true),
+            ("https://ec2-192-0-2-1.compute-1.amazonaws.com", false),
+            ("https://s3.amazonaws.com.example", false),
+            ("https://store.example/s3.amazonaws.com", false),
+        ] {
+            assert_eq!(is_amazons(endpoint), expected, "{endpoint}");
+        }
     }
 
     #[test]

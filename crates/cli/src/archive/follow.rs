@@ -25,9 +25,13 @@ const UNSUITABLE: u8 = 78;
 #[derive(clap::Args)]
 pub(super) struct FollowArgs {
     /// A directory or s3://BUCKET/PREFIX to hold the archive. Repeat it for each copy. The replicas
-    /// delete nothing unless one is a bucket, or four are on separate devices.
+    /// delete nothing unless one is in a store that replicates, or four are on separate devices.
     #[arg(long, required = true, value_name = "LOCATION")]
     to: Vec<String>,
+    /// State that the store at AWS_ENDPOINT keeps each object although any three of its devices fail. Otherwise
+    /// it counts as one device, unless it is Amazon's.
+    #[arg(long, env = "KESTREL_STORE_REPLICATES")]
+    store_replicates: bool,
     /// Let the replicas delete archived blocks that are older than this [default: their
     /// storage.retention_days, unless --keep-mib is given]
     #[arg(long, value_name = "DAYS")]
@@ -89,7 +93,11 @@ fn prepare(args: FollowArgs) -> Result<Archiver> {
         scrub_bytes_per_second: u64::from(args.scrub_mib_per_second.get()) << 20,
         once: args.once,
     };
-    let locations = args.to.iter().map(|it| Location::create(it)).collect::<Result<_>>()?;
+    let mut locations: Vec<_> =
+        args.to.iter().map(|it| Location::create(it)).collect::<Result<_>>()?;
+    if args.store_replicates {
+        locations = locations.into_iter().map(Location::stated_to_replicate).collect();
+    }
     let (layout, connection) = (args.connection.layout(), args.connection);
     let connect = move || connection.connect(&connection.layout().archiver_key());
     let archiver = Archiver::new(locations, Box::new(connect), options)?;
@@ -98,7 +106,7 @@ fn prepare(args: FollowArgs) -> Result<Archiver> {
         archiver.serve(listener.with_context(|| format!("cannot listen at --admin {address}"))?)?;
     }
     if let Err(error) = super::register::add(&layout, &args.to) {
-        tracing::info!("{error:#}, so `kestrel recover` needs --archive");
+        tracing::info!("{error:#}, so `kestrel recover` and `restore` need --archive");
     }
     Ok(archiver)
 }
@@ -115,7 +123,7 @@ pub(crate) fn diagnose(address: &str, cluster: &str, diagnosis: &mut Diagnosis) 
     };
     let report = ask();
     let problems = match &report {
-        Ok(report) if report.cluster.is_some_and(|it| !it.0.to_string().starts_with(cluster)) => {
+        Ok(report) if !report.cluster.0.to_string().starts_with(cluster) => {
             vec![format!(
                 "The archiver at {address} follows another cluster. Name this cluster's own."
             )]
