@@ -77,7 +77,7 @@ def send_everything_again() -> None:
 
 send_everything_again()
 run("backup --out backup")
-restore = f"restore backup --dir new --base-port {desk.port + 30}"
+restore = desk.giving_up(f"restore backup --dir new --base-port {desk.port + 30}")
 run(restore, exits=1)
 run(f"{restore} --order {desk.approved(restore)}")
 desk.stop(*desk.running)

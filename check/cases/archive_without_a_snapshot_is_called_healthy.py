@@ -22,5 +22,5 @@ time.sleep(20)  # The listings are compared every 6 s.
 health = {desk.status_with(archiver)["health"] for _ in range(5)}
 print(archiver.report(), health)
 archiver.kill()
-is_refused = desk.attempt("restore s3://b/a --dir new --replicas 3")[0] != 0
+is_refused = desk.attempt(desk.ending("restore s3://b/a --dir new --replicas 3"))[0] != 0
 verdict(is_refused and "healthy" in health and "`status` says healthy, and the archive has no snapshot to restore from")

@@ -3,7 +3,7 @@
 
 Promised (docs/archive.md): the archiver "rereads the profile and the key after any failure". What happens: only a
 failed fetch rereads them. The old bearer key can still read, so each rise of the floor fails as not permitted, until
-the archiver is restarted. With --control it is restarted.
+the archiver is restarted. With --control it is restarted. To keep nothing, this archiver has the operator's key.
 """
 
 import os
@@ -18,8 +18,6 @@ archiver = Archiver(desk, OPTIONS)
 archiver.reach("floor", desk.next_height())
 desk.ask("member keys add 0 --signing --out operator.key")
 os.replace("operator.key", desk.key(0))
-desk.ask("member keys add 0 --archiver --out archiver.key")
-os.replace("archiver.key", desk.keys / "archiver.key")
 height = int(desk.ask("policy require-signatures --approvals 0")["height"])
 if "--control" in sys.argv:
     archiver.kill()

@@ -26,6 +26,6 @@ desk.recover()
 desk.add_observer(7)
 if "--control" not in sys.argv:
     desk.run("roster change --promote 7 --release 1 --timeout 60")
-ends = [desk.attempt(line) for line in ("audit backup", "restore backup --dir new --replicas 3")]
+ends = [desk.attempt(line) for line in ("audit backup", desk.giving_up("restore backup --dir new --replicas 3"))]
 failures = [" ".join(said.split()) for code, said in ends if code]
 verdict(failures and f"the only record of the lost payments is refused by {len(failures)} commands: {failures[0]}")

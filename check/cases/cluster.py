@@ -219,6 +219,19 @@ class Cluster:
         code, said = self.cli(*self.raising_floor(height).split(), program=KESTREL)
         assert code == 0, said
 
+    def _naming_the_end(self, line, option):
+        """A source that cannot be opened has no end to name, and its `restore` fails just as it would with one."""
+        said = self.cli(*line.split(), "--ends-at", 2**64 - 1, seconds=3 * PATIENCE_S)[1]
+        return f"{line} {option} {end[1]}" if (end := re.search(r"ends at block (\d+)", said)) else line
+
+    def ending(self, line):
+        """This `restore`, with `--ends-at` its source's last block. It is still refused if anything holds more."""
+        return self._naming_the_end(line, "--ends-at")
+
+    def giving_up(self, line):
+        """This `restore`, with all that came after its source given up."""
+        return self._naming_the_end(line, "--give-up-after")
+
     def balance(self, i):
         return int(self.api(i, "/v1/accounts/101")["account"]["balance"])
 

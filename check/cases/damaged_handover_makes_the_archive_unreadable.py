@@ -27,6 +27,6 @@ desk.attempt("archive scrub --from s3://b/a")
 for _ in range(2):
     archived, _ = desk.attempt(f"archive --once --key {desk.keys}/archiver.key --to s3://b/a")
 read, said = desk.attempt(f"archive receipt {paid}:0 --from s3://b/a")
-restored, _ = desk.attempt("restore s3://b/a --dir new --replicas 3")
+restored, _ = desk.attempt(desk.ending("restore s3://b/a --dir new --replicas 3"))
 codes = archived, read, restored
 verdict(any(codes) and f"the archiver, `archive receipt` and `restore` exit with {codes}: {said}")

@@ -36,7 +36,7 @@ for _ in range(2):
 desk.attempt("archive status --from s3://b/a")
 desk.stop(0)
 shutil.rmtree(desk.dir / "replica-0/data")
-code, said = desk.attempt("restore s3://b/a --dir trial --replicas 1")
+code, said = desk.attempt(desk.ending("restore s3://b/a --dir trial --replicas 1"))
 if code:  # The payment's only copy has decayed, so to refuse is right.
     verdict(("--control" in sys.argv or "has forked" not in said) and "the restore fails, or names no fork")
 desk.restore("s3://b/a")

@@ -38,5 +38,5 @@ desk.start(0, 1, 2)
 desk.recover()
 desk.stop(0, 1, 2)
 source = "backup" if "--control" in sys.argv else "found/replica.toml"
-code, said = desk.attempt(f"restore {source} --dir new --replicas 3")
+code, said = desk.attempt(desk.giving_up(f"restore {source} --dir new --replicas 3"))
 verdict(code and "not certified" in said and "a sound disk is called uncertified")

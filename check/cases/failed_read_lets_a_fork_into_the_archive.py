@@ -36,7 +36,7 @@ for _ in range(2):
 desk.attempt("archive status --from s3://b/a")
 desk.stop(0)
 shutil.rmtree(desk.dir / "replica-0/data")
-if desk.attempt("restore s3://b/a --dir trial --replicas 1")[0]:
+if desk.attempt(desk.ending("restore s3://b/a --dir trial --replicas 1"))[0]:
     verdict("the archive can no longer be restored")
 desk.restore("s3://b/a")
 verdict(desk.gained(201) != 700 and "the restored ledger is the fork, and lacks a payment that was archived")

@@ -28,7 +28,7 @@ report = archiver.report()
 print(report)
 archiver.kill()
 desk.attempt("archive scrub --from s3://b/a")
-is_refused = desk.attempt("restore s3://b/a --profile kept.toml --dir new --replicas 3")[0] != 0
+is_refused = desk.attempt(desk.ending("restore s3://b/a --profile kept.toml --dir new --replicas 3"))[0] != 0
 verdict(
     is_refused and report["floor"] > paid and "the floor rose over an archive that the first profile cannot restore"
 )

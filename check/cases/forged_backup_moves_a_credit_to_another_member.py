@@ -48,7 +48,7 @@ while rest:
 
 print("audit --from-snapshot:", cluster.cli("audit", backup, "--from-snapshot")[1].splitlines()[0])
 new = cluster.home / "new"
-if cluster.cli("restore", backup, "--dir", new, "--replicas", 1, "--base-port", cluster.port)[0] != 0:
+if cluster.cli(*cluster.giving_up(f"restore {backup} --dir {new} --replicas 1 --base-port {cluster.port}").split())[0]:
     print("the forged backup is refused")
     sys.exit(0)
 cluster.dir = new

@@ -18,7 +18,7 @@ site.order(f"member keys revoke 0 {revoked}")
 site.stop(0)
 
 form = "" if IS_CONTROL else "--json"
-restore = f"restore backup --dir new --replicas 1 --base-port {site.port}"
+restore = site.giving_up(f"restore backup --dir new --replicas 1 --base-port {site.port}")
 said = site.run(f"{restore} --order {site.approved(restore)} {form}")
 shutil.copytree(site.dir / "approvers", "new/approvers")
 site.dir, site.keys = site.home / "new", site.home / "new/keys"

@@ -8,7 +8,7 @@ payment leaves the replicas when it is seconds old. With --control the first mem
 from known_kit import IS_CONTROL, new_id, transfer, verdict
 from operator_kit import Bucket, Operator
 
-bucket, desk = Bucket(), Operator(replicas=1).open()
+bucket, desk = Bucket(), Operator(replicas=1, sets=["storage.retention_mib=1"]).open()
 paid = int(desk.next_height())
 desk.archive_once(options := "--to s3://b/a --keep-mib 1")
 for client in range(1 if IS_CONTROL else 100):

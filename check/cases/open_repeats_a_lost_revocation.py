@@ -38,7 +38,9 @@ site.recover()
 after_recovery = is_honoured()
 
 site.stop(0, 1, 2)
-site.run(f"restore backup --profile old/cluster.toml --dir new --replicas 3 --base-port {site.port + 30}")
+site.run(
+    site.giving_up(f"restore backup --profile old/cluster.toml --dir new --replicas 3 --base-port {site.port + 30}")
+)
 for member in 1, 2:
     shutil.copy(site.key(member), "new/keys")
 site.dir, site.keys, site.port = site.home / "new", site.home / "new/keys", site.port + 30

@@ -1,7 +1,7 @@
 # Verdict: holds (found)
 """The power fails on all replicas just after a payment, and the archive, which lacks it, is restored beside the disks.
 
-Promised (docs/archive.md): without --ends-at, `restore` refuses "if an old replica's disk lies beside the profile and
+Promised (docs/archive.md): `restore` refuses "if an old replica's disk lies beside the profile and
 holds a later request". What happens: it reads only the history, which is synced only before a snapshot, and not the
 log. It exits with 0, and the acknowledged payment is gone. With --control the processes are only killed.
 """
@@ -25,7 +25,7 @@ if "--control" not in sys.argv:
     desk.reboot(0, 1, 2)
     for path, size in sizes.items():
         os.truncate(path, size)
-code, said = desk.attempt("restore archive --dir new --replicas 3")
+code, said = desk.attempt(desk.ending("restore archive --dir new --replicas 3"))
 desk.start(0, 1, 2)
 assert desk.ready(0, 1, 2) and desk.gained(205) == 500, "the old disks hold the payment"
 assert code == 0 or "holds later requests" in said, said

@@ -20,7 +20,7 @@ site.run(f"order submit {site.approved(f'member keys revoke 0 {revoked}')} {else
 site.next_height()
 site.stop(0, how=15)
 
-restore = f"restore backup --dir new --replicas 1 --base-port {site.port}"
+restore = site.giving_up(f"restore backup --dir new --replicas 1 --base-port {site.port}")
 site.run(f"{restore} --propose order")
 for approver in 1, 2:
     site.run(f"order approve order --key {approvers}/approver-{approver}.key")

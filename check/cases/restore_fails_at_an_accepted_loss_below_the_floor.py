@@ -24,5 +24,5 @@ for height in re.findall(r"ALARM at height (\d+)", desk.attempt("archive status 
 for _ in range(3):
     desk.next_height()
     desk.archive_once(FREE + " --snapshot-seconds 0" * ("--control" in sys.argv))
-code, said = desk.attempt("restore s3://b/a --dir new --replicas 3")
+code, said = desk.attempt(desk.ending("restore s3://b/a --dir new --replicas 3"))
 verdict(code != 0 and f"the archive is whole from the floor of {desk.floor()} on, and `restore` says {said!r}")

@@ -19,7 +19,9 @@ before = cluster.api(0, "/v1/clients/1")
 assert cluster.pay(0, 2, 1)["verdict"] == "settled"
 cluster.stop(0)
 new = cluster.home / "new"
-restore = ["restore", cluster.home / "backup", "--dir", new, "--replicas", 1, "--base-port", cluster.port]
+restore = cluster.giving_up(
+    f"restore {cluster.home}/backup --dir {new} --replicas 1 --base-port {cluster.port}"
+).split()
 assert cluster.cli(*restore)[0] == 0
 cluster.dir = new
 shutil.copy(new / "keys/operator.key", cluster.keys)

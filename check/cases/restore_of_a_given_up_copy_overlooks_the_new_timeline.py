@@ -2,7 +2,7 @@
 """A recovery gives up an archive's last blocks. The archiver goes on in a second archive, and so do payments.
 
 The disks are then lost, and the first archive is restored. Both are in `archive-locations`.
-Promised (docs/archive.md): without --ends-at, `restore` refuses if another archive in that list holds a later request.
+Promised (docs/archive.md): `restore` refuses if another archive in that list holds a later request.
 What happens: it compares only heights, and the new timeline is still lower. It exits with 0, names no other archive,
 and founds a ledger without the payment. With --control the new timeline has grown past the old one's height.
 With --newer the second archive is restored, which is refused for the blocks that the recovery gave up.
@@ -32,8 +32,10 @@ site.run(f"{archive} second")
 site.stop(0, 1, 2)
 site.empty(0, 1, 2)
 if "--newer" in sys.argv:
-    verdict(site.attempt("restore second --dir new --replicas 3")[0] and "the newest archive is called short")
-code, said = site.attempt("restore first --dir new --replicas 3")
+    verdict(
+        site.attempt(site.ending("restore second --dir new --replicas 3"))[0] and "the newest archive is called short"
+    )
+code, said = site.attempt(site.ending("restore first --dir new --replicas 3"))
 print(said[600:])
 assert code == 0 or "holds later requests" in said
 verdict(code == 0 and f"the restore gave up the payment at height {paid['height']}, which a listed archive holds")

@@ -3,12 +3,11 @@
 
 Promised: data that was confirmed as saved is never lost. The whole archive is listed beside the profile.
 What happens: `restore` exits with 0, and founds a ledger without the last payment. To refuse is right.
-With --alone the whole archive is lost too. With --control the copy is whole.
+With --control the copy is whole.
 """
 
 import json
 import shutil
-import sys
 
 from known_kit import IS_CONTROL, Site, verdict
 
@@ -21,12 +20,10 @@ for seq in 1, 2:
         shutil.copytree("archive", "copy")
 site.stop(0)
 site.empty(0)
-if "--alone" in sys.argv:
-    shutil.rmtree("archive")
 end = json.loads(site.run("audit copy --json"))["height"]
-code, said = site.attempt("restore copy --dir new --replicas 1")
+code, said = site.attempt(f"restore copy --dir new --replicas 1 --ends-at {end}")
 if code:
     assert not IS_CONTROL and "holds later requests" in said
-    site.run(f"restore copy --dir given-up --replicas 1 --ends-at {end}")
-    site.run("restore copy archive --dir whole --replicas 1")
+    site.run(f"restore copy --dir given-up --replicas 1 --give-up-after {end}")
+    site.run(site.ending("restore copy archive --dir whole --replicas 1"))
 verdict(code == 0 and end < int(paid["height"]) and f"the restore gave up the payment at height {paid['height']}")

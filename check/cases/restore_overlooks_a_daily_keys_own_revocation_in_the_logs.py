@@ -25,7 +25,7 @@ site.reboot(0, 1, 2)
 for file, size in synced.items():
     os.truncate(file, size)
 
-site.run(f"restore backup --dir new --replicas 3 --base-port {site.port}")
+site.run(site.giving_up(f"restore backup --dir new --replicas 3 --base-port {site.port}"))
 site.dir, site.keys = site.home / "new", site.home / "new/keys"
 site.found(is_restored=True)
 has_paid = site.attempt(f"transfer --from 101 --to 201 --amount 777 --key leaked.key {PATIENT}", 1)[0] == 0

@@ -28,6 +28,6 @@ assert int(desk.pay(0, 100, 777)["height"]) < int(given_up["height"])
 if IS_CONTROL:
     desk.archive_once("--to archive")
 desk.stop(0, 1, 2)
-code, said = desk.attempt("restore archive --dir new --replicas 3")
+code, said = desk.attempt(desk.ending("restore archive --dir new --replicas 3"))
 assert code == 0 or (not IS_CONTROL and "holds later requests" in said)
 verdict(code == 0 and not IS_CONTROL and "the restore gave up a payment that the old disks hold")

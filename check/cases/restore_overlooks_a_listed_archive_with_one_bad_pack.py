@@ -1,7 +1,7 @@
 # Verdict: holds (found)
 """A short copy of an archive is restored. The listed archive has a later payment, and after it one decayed idle pack.
 
-Promised (docs/archive.md): without --ends-at, `restore` refuses if another archive in `archive-locations` holds a later
+Promised (docs/archive.md): `restore` refuses if another archive in `archive-locations` holds a later
 request. `recover` refuses for a listed copy that it cannot read.
 What happens: the search stops at the first error. `restore` prints a note, exits with 0, and founds a ledger without
 the payment, whose pack is sound. With --control nothing decays.
@@ -25,6 +25,6 @@ last = max((site.home / "archive/blocks").rglob("*-*"))
 assert int(last.name.split("-")[0]) > int(paid["height"])
 if not IS_CONTROL:
     last.write_bytes(last.read_bytes()[:-1])
-code, said = site.attempt("restore copy --dir new --replicas 1 --json")
-assert code == 0 or "--ends-at" in said
+code, said = site.attempt(site.ending("restore copy --dir new --replicas 1 --json"))
+assert code == 0 or "the archive in" in said
 verdict(code == 0 and f"the restore gave up the payment at height {paid['height']}, which is in a sound listed pack")

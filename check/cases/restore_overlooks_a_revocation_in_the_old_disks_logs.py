@@ -25,7 +25,7 @@ site.reboot(0, 1, 2)
 for file, size in () if IS_CONTROL else synced.items():
     os.truncate(file, size)
 
-site.run(f"restore backup --dir new --replicas 3 --base-port {site.port}")
+site.run(site.giving_up(f"restore backup --dir new --replicas 3 --base-port {site.port}"))
 shutil.copy(site.key(1), "new/keys")
 site.dir, site.keys = site.home / "new", site.home / "new/keys"
 site.found(is_restored=True)

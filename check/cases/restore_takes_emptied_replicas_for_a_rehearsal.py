@@ -2,10 +2,9 @@
 """Every disk is lost, and the replicas are started again on empty ones, as the runbook or systemd does. A backup is
 restored.
 
-Promised (`kestrel restore --help`): a backup is refused if a listed archive holds more "and the old cluster has
-stopped".
+Promised (`kestrel restore --help`): a backup is refused if a listed archive holds more.
 What happens: the empty replicas can never serve, but they accept connections. The command exits with 0 and only warns.
-Cause: `is_running` (cli/src/backup/restore.rs) asks only for a TCP connection. With --control they are not started.
+With --control they are not started.
 """
 
 from known_kit import IS_CONTROL, Site, until, verdict

@@ -18,7 +18,7 @@ payment = f"transfer --from 101 --to 901 --amount 5 {PATIENT}"
 def restore(backup, name):
     site.stop(0)
     shutil.rmtree(site.data(0))
-    site.run(f"restore {backup} --dir {name} --replicas 1 --base-port {site.port}")
+    site.run(site.giving_up(f"restore {backup} --dir {name} --replicas 1 --base-port {site.port}"))
     shutil.copy(site.key(1), f"{name}/keys")
     site.dir, site.keys = site.home / name, site.home / name / "keys"
     site.start(0)

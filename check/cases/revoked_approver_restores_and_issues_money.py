@@ -33,7 +33,7 @@ if IS_CONTROL:
 assert f" 0:{revoked}\n" in (site.dir / "revocations").read_text()
 site.stop(0)
 
-restore = f"restore backup --dir new --replicas 1 --base-port {site.port}"
+restore = site.giving_up(f"restore backup --dir new --replicas 1 --base-port {site.port}")
 code, said = site.attempt(f"{restore} --order {approved_with_the_revoked_key(restore)}")
 if code != 0:
     verdict()

@@ -41,9 +41,8 @@ print("the thief, after the revocation:", steal())
 
 cluster.stop(0, 1, 2)  # Step 1.
 new = cluster.home / "new"
-assert (
-    cluster.cli("restore", cluster.home / "backup", "--dir", new, "--base-port", cluster.port, "--replicas", 3)[0] == 0
-)  # Step 2.
+restore = cluster.giving_up(f"restore {cluster.home}/backup --dir {new} --base-port {cluster.port} --replicas 3")
+assert cluster.cli(*restore.split())[0] == 0  # Step 2.
 cluster.dir = new
 shutil.copy(new / "keys/operator.key", cluster.keys)
 cluster.start(0, 1, 2)

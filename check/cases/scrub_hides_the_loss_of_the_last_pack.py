@@ -29,7 +29,7 @@ if "--control" not in sys.argv:
     for height in re.findall(r"lost the snapshot at height (\d+)", status):
         desk.run(f"archive resolve {height} --accept --from a")
     desk.attempt("archive scrub --from a")
-if desk.attempt("restore a --dir trial --replicas 3")[0]:
+if desk.attempt(desk.ending("restore a --dir trial --replicas 3"))[0]:
     verdict(None)
 desk.restore("a")
 restored = desk.gained(902)

@@ -24,5 +24,5 @@ spare.rename(part)
 for height in re.findall(r"ALARM at height (\d+)", desk.attempt("archive status --from a")[1]):
     desk.run(f"archive resolve {height} --from a")
 desk.attempt("archive scrub --from a")
-is_refused = desk.attempt("restore a --dir new --replicas 3")[0] != 0
+is_refused = desk.attempt(desk.ending("restore a --dir new --replicas 3"))[0] != 0
 verdict(is_refused and "all that was lost has been put back, and the archive still cannot be restored")

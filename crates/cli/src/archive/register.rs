@@ -1,13 +1,13 @@
-//! The list, beside a cluster's profile, of the places to which it has been archived. `kestrel recover` reads it.
+//! The list, beside a cluster's profile, of the places to which it has been archived. `recover` and `restore` read it.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use anyhow::Result;
 
 use crate::{layout::Layout, lists};
 
 /// The name by which a location is known from any working directory.
-pub(crate) fn full_name(location: &str) -> String {
+fn full_name(location: &str) -> String {
     if location.contains("://") {
         return location.trim_end_matches('/').into();
     }
@@ -15,8 +15,14 @@ pub(crate) fn full_name(location: &str) -> String {
     path.map_or(location.into(), |it| it.to_string_lossy().into_owned())
 }
 
-pub(crate) fn read(layout: &Layout) -> Result<Vec<String>> {
-    lists::read(&layout.archives())
+/// The full names of the listed locations and of those that are `added`, without those that are `excepted`.
+pub(crate) fn read(
+    layout: &Layout,
+    added: &[String],
+    excepted: &[String],
+) -> Result<BTreeSet<String>> {
+    let full = |names: &[String]| BTreeSet::from_iter(names.iter().map(|it| full_name(it)));
+    Ok(&(&full(&lists::read(&layout.archives())?) | &full(added)) - &full(excepted))
 }
 
 pub(super) fn add(layout: &Layout, locations: &[String]) -> Result<()> {

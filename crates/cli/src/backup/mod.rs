@@ -4,8 +4,8 @@
 pub(crate) mod audit;
 pub(crate) mod holding;
 pub(crate) mod old_disks;
-mod other_archives;
 pub(crate) mod restore;
+mod survey;
 pub(crate) mod take;
 
 use kestrel_types::Height;

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, slice};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use kestrel_ledger::KeyState;
 use kestrel_server::Config;
 use kestrel_store::{
@@ -20,19 +20,15 @@ use crate::{
     revocations::{added_by, revoked_by},
 };
 
-/// Fails if a disk beside the old profile holds requests after `end`, or cannot be read.
-pub(super) fn require_no_more(old: &Layout, end: &Header) -> Result<()> {
-    disks(old, end).try_for_each(|config| require_no_more_on(&config, end))
-}
-
-pub(super) fn require_no_more_on(config: &Config, end: &Header) -> Result<()> {
-    let dir = config.data_dir.display();
-    let found = find_later(config, end, holds_requests).transpose();
-    let in_log = || later_in_log(config, end, |_, batches| batches.iter().any(matters));
-    let found = found.or_else(|| in_log().transpose()).transpose();
-    match found.with_context(|| format!("{dir} cannot be read"))? {
-        Some(height) => bail!("{dir} holds later requests, in block {height}"),
-        None => Ok(()),
+/// A block after `end` on this disk whose batches pass the test.
+pub(super) fn later_on_disk(
+    config: &Config,
+    end: &Header,
+    mut test: impl FnMut(&[Batch]) -> bool,
+) -> Result<Option<Height>> {
+    match find_later(config, end, |stored| Ok(test(&decode(stored)?.executed.body.batches)))? {
+        None => later_in_log(config, end, |_, batches| test(batches)),
+        found => Ok(found),
     }
 }
 
@@ -151,13 +147,13 @@ impl KeyChanges {
     }
 }
 
-fn disks(old: &Layout, end: &Header) -> impl Iterator<Item = Config> {
+pub(super) fn disks(old: &Layout, end: &Header) -> impl Iterator<Item = Config> {
     let configs = old.configs().filter_map(|path| Config::load(&path, &[]).ok());
     configs.filter(|it| it.cluster == end.cluster && it.data_dir.is_dir())
 }
 
 /// A block of a newer timeline is later at any height.
-fn is_later(block: BlockId, end: &Header) -> bool {
+pub(super) fn is_later(block: BlockId, end: &Header) -> bool {
     block.height > end.height || block.term.timeline() > end.term.timeline()
 }
 
@@ -185,12 +181,12 @@ pub(crate) fn holds_requests(stored: &StoredBlock) -> Result<bool> {
     Ok(decode(stored)?.executed.body.batches.iter().any(matters))
 }
 
-/// An archiver that has stored everything still adds a block, to raise the floor.
-fn matters(batch: &Batch) -> bool {
-    !batch.requests.is_empty() && !batch.sender().is_archiver()
+/// An archiver that has stored everything still adds blocks, to mark the ledger and to raise the floor.
+pub(super) fn matters(batch: &Batch) -> bool {
+    batch.requests.iter().any(|it| it.operation.floor().is_none())
 }
 
-fn decode(stored: &StoredBlock) -> Result<FinalBlock> {
+pub(super) fn decode(stored: &StoredBlock) -> Result<FinalBlock> {
     stored.decode().with_context(|| format!("block {} is damaged", stored.header.height))
 }
 

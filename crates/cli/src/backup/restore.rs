@@ -15,8 +15,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::future::join_all;
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_archive::{Backup, StoppedDisk};
 use kestrel_ledger::{KeyState, Ledger};
 use kestrel_server::{
@@ -33,22 +32,16 @@ use kestrel_types::{
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::{
-    name_missing, old_disks,
-    other_archives::{self, HoldsMore},
-    warn_if_given_up,
-};
+use super::{name_missing, old_disks, survey::Survey, warn_if_given_up};
 use crate::{
     archive::TimelineChoice,
-    block_on,
     dropped::DroppedKeys,
     init::{ReplicaKeys, Sites, ensure_empty, found, signing_keys},
     key::{FIRST_KEY, new_key},
     layout::{Layout, create_private_dir},
-    member::session::Cluster,
+    member::session::Connection,
     old_files::refuse_old_files,
-    output::{note, show},
-    recover::serves_members,
+    output::show,
     revocations::{ASK_MEMBERS, ExactKey, Revocations, report_lost},
     warrant::WarrantOptions,
 };
@@ -65,11 +58,18 @@ pub(crate) struct Args {
     /// of a stopped replica. They are checked against the old cluster's --profile.
     #[arg(required = true)]
     backups: Vec<PathBuf>,
-    /// Refuse a source that does not end at this block, and give up whatever the ledger settled after it.
-    /// Without this, an archive or a disk is refused if an old disk beside the profile, or an archive listed there,
-    /// holds more. A backup is refused if such an archive does, and the old cluster has stopped.
+    /// Refuse a source that does not end at this block. An archive needs it: give the last height that its
+    /// archiver reported.
     #[arg(long, value_name = "HEIGHT")]
     ends_at: Option<Height>,
+    /// Give up whatever the ledger did after this block, which must be the source's last. Without this, the command
+    /// refuses if an old disk, an archive or a voter holds later requests, or may.
+    #[arg(long, value_name = "HEIGHT")]
+    give_up_after: Option<Height>,
+    /// A copy of the old cluster's archive, to compare with the source. Repeat it for each that `archive-locations`
+    /// beside the profile does not list.
+    #[arg(long, value_name = "LOCATION")]
+    archive: Vec<String>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
@@ -87,25 +87,27 @@ pub(crate) struct Args {
     #[command(flatten)]
     warrant: WarrantOptions,
     #[command(flatten)]
-    cluster: Cluster,
+    old: Connection,
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, mut sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     ensure_empty(&layout.0)?;
-    let old = args.cluster.load()?;
-    if requires_certificates(&args.cluster.layout()) {
+    let old = args.old.cluster.load()?;
+    if requires_certificates(&args.old.layout()) {
         sites.iter_mut().for_each(|site| site.requires_member_certificates = true);
     }
-    let Source { backup, is_given_up, may_lower_floor } = open(args, old.keys())?;
+    let source = open(args, old.keys())?;
+    let mut survey = survey(args, &source)?;
+    let Source { backup, is_given_up, may_lower_floor, kind } = source;
     let end = backup.manifest.end.header;
     let power = Power::Restore(end.height, end.hash());
     if let Some(proposed) = args.warrant.propose(|| Ok((old.cluster, power)), json)? {
         return Ok(proposed);
     }
     let warrant = args.warrant.given()?;
-    let dropped = DroppedKeys::load(&args.cluster.layout());
-    let mut revoked = Revocations(args.cluster.layout().revocations(), old.cluster).read()?;
+    let dropped = DroppedKeys::load(&args.old.layout());
+    let mut revoked = Revocations(args.old.layout().revocations(), old.cluster).read()?;
     let old_tags = Vec::from_iter(
         old.timeline
             .unwrap_or_default()
@@ -118,9 +120,13 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let may_raise_floor = args.shorten_history || args.from_height.is_some();
     let (mut ledger, [operator, archiver]) =
         refound(&backup, may_lower_floor, may_raise_floor, &first, cluster, &keys)
-            .and_then(|made| {
+            .and_then(|(made, is_archived)| {
+                if is_archived {
+                    survey.note_mark();
+                    require_nothing_lost(args, &kind, &survey)?;
+                }
                 let (ledger, new_keys) = &made;
-                add_later_revocations(&mut revoked, &args.cluster.layout(), &end, ledger, new_keys);
+                add_later_revocations(&mut revoked, &args.old.layout(), &end, ledger, new_keys);
                 ensure_approved(ledger, &revoked, warrant, (old.cluster, power)).map(|()| made)
             })
             .inspect_err(|_| {
@@ -180,6 +186,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "missing": missing,
         "given_up": is_given_up,
         "restored_height": height,
+        "compared_with": survey.compared,
+        "gave_up": survey.findings(),
         "member_certificates": member_certificates,
     });
     let mut text = format!(
@@ -195,6 +203,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          that the operator did after the backup: above all each key revocation, suspension, freeze \
          and retirement. {ASK_MEMBERS} Then let the members in, with `kestrel open --dir {dir}`."
     );
+    text += &survey.describe();
     let last = ledger.final_header().time;
     let advice = if last.0 == 0 || is_plausible_date(now(), last) { "" } else { CONFIRM_DATE };
     text += advice;
@@ -261,11 +270,11 @@ fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
         && settings.is_file()
         && settings.extension().is_some_and(|it| it == "toml")
     {
-        return open_disk(args, &Config::load(settings, &[])?, keys);
+        return open_disk(args, Config::load(settings, &[])?, keys);
     }
     if let Some(archive) = args.timeline.read_if_archive(&args.backups, &keys)? {
-        require_end(args, &archive.end.header)?;
         return Ok(Source {
+            kind: Kind::Archive,
             backup: archive.for_restore(args.from_height)?,
             is_given_up: archive.is_given_up(),
             may_lower_floor: args.from_height.is_some(),
@@ -273,17 +282,16 @@ fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
     }
     ensure!(args.from_height.is_none(), "--from-height is for an archive, and this is a backup");
     let backup = Backup::open(&args.backups, keys)?;
-    require_end_of_backup(args, &backup.manifest.end.header)?;
     let is_given_up = backup.is_given_up();
-    Ok(Source { backup, is_given_up, may_lower_floor: true })
+    Ok(Source { kind: Kind::Backup, backup, is_given_up, may_lower_floor: true })
 }
 
-fn open_disk(args: &Args, config: &Config, mut keys: ClusterKeys) -> Result<Source> {
+fn open_disk(args: &Args, config: Config, mut keys: ClusterKeys) -> Result<Source> {
     ensure!(args.from_height.is_none(), "--from-height is for an archive, and this is a disk");
     ensure!(!args.timeline.is_given(), "--timeline is for an archive, and this is a disk");
     let dir = config.data_dir.display();
     ensure!(config.data_dir.is_dir(), "there is no directory {dir}");
-    refuse_old_files(config)?;
+    refuse_old_files(&config)?;
     // A disk that a recovery has given up can still be read, with the handovers that it holds.
     let timeline = keys.timeline.take();
     config.read_keys()?.handovers().iter().for_each(|it| _ = keys.extend(it.clone()));
@@ -291,92 +299,107 @@ fn open_disk(args: &Args, config: &Config, mut keys: ClusterKeys) -> Result<Sour
     let disk = StoppedDisk {
         data: RealDisk::new(&config.data_dir)?,
         genesis: config.genesis_file()?,
-        history: with_history(config, |history, _| history.reader())?,
+        history: with_history(&config, |history, _| history.reader())?,
     };
     let backup = disk
         .into_backup(keys, args.shorten_history)
         .with_context(|| format!("cannot restore {dir}"))?;
-    let (end, height) = (&backup.manifest.end.header, backup.manifest.end.header.height);
-    let shown = confirm_end(args, end).and_then(|()| match args.ends_at {
-        None => old_disks::require_no_more_on(config, end),
-        Some(_) => Ok(()),
-    });
-    shown.map_err(|why| {
-        anyhow!(
-            "the history in {dir} ends at block {height}, but {why:#}. Nothing was restored. Name the disk that \
-             holds most. Start its replica once and stop it, which moves the final blocks of its log into its \
-             history. To give up all that came after that block, add --ends-at {height}"
-        )
-    })?;
-    Ok(Source { is_given_up: backup.is_given_up(), backup, may_lower_floor: false })
+    let (is_given_up, kind) = (backup.is_given_up(), Kind::Disk(config.into()));
+    Ok(Source { kind, backup, is_given_up, may_lower_floor: false })
 }
 
-fn confirm_end(args: &Args, end: &Header) -> Result<()> {
-    match args.ends_at {
-        Some(named) if named == end.height => Ok(()),
-        Some(named) => Err(anyhow!("--ends-at names block {named}")),
-        None => old_disks::require_no_more(&args.cluster.layout(), end)
-            .and_then(|()| other_archives::require_no_more(&args.cluster, &args.backups, end)),
+/// Checks the heights that the operator has named, and looks for whatever the source lacks.
+fn survey(args: &Args, Source { kind, backup, is_given_up, .. }: &Source) -> Result<Survey> {
+    let end = backup.manifest.end.header;
+    for (option, named) in [("--ends-at", args.ends_at), ("--give-up-after", args.give_up_after)] {
+        if let Some(named) = named.filter(|it| *it != end.height) {
+            let advice = if named > end.height {
+                kind.advice()
+            } else {
+                "A restore cannot stop before its source ends."
+            };
+            bail!(
+                "{}, but {option} names block {named}. Nothing was restored. {advice}",
+                kind.ends(&end)
+            );
+        }
     }
-}
-
-/// Fails if the operator's height, or else an old disk, contradicts the archive's end. A copy may lack the last objects.
-fn require_end(args: &Args, end: &Header) -> Result<()> {
-    let (height, time) = (end.height, crate::member::time(end.time));
-    confirm_end(args, end).map_err(|why| {
-        anyhow!(
-            "the archive ends at block {height} of {time}, but {why:#}. Nothing was restored. Compare that \
-             height with the last that the archiver and the replicas reported. If the archive is short, name \
-             its other copies too, or go on from the disks with `kestrel recover`. To give up all that came \
-             after it, add --ends-at {height}"
-        )
-    })
-}
-
-/// Fails if the operator's height contradicts the backup's end, or if a stopped cluster's archive holds more.
-///
-/// Newer disks are only named: going back to a backup beside them is a documented use.
-fn require_end_of_backup(args: &Args, end: &Header) -> Result<()> {
-    let height = end.height;
-    let ends = |why: &anyhow::Error| format!("the backup ends at block {height}, but {why:#}");
-    if args.ends_at.is_some() {
-        return confirm_end(args, end)
-            .map_err(|why| anyhow!("{}. Nothing was restored", ends(&why)));
-    }
-    let in_archive = other_archives::require_no_more(&args.cluster, &args.backups, end).err();
-    if let Some(why) = in_archive.as_ref().filter(|it| it.is::<HoldsMore>()) {
-        ensure!(
-            is_running(&args.cluster)?,
-            "{}. Nothing was restored. To keep them, restore that archive instead. To give up all that came \
-             after the backup, add --ends-at {height}",
-            ends(why)
+    let (copies, disk) = match kind {
+        Kind::Backup => (&[][..], None),
+        Kind::Archive => (&args.backups[..], None),
+        Kind::Disk(config) => (&[][..], Some(&**config)),
+    };
+    let mut survey = Survey::make(end, &args.old, disk, copies, &args.archive)?;
+    if *is_given_up {
+        survey.find(
+            "a recovery has given up that block, so the source lacks all that has settled since"
+                .into(),
         );
     }
-    let on_disk = old_disks::require_no_more(&args.cluster.layout(), end).err();
-    for why in in_archive.iter().chain(&on_disk) {
-        note(format_args!(
-            "Warning: {}. Open the new cluster only if you mean to give up all that came after the backup.",
-            ends(why)
-        ));
+    if matches!(kind, Kind::Archive) && args.ends_at.is_none() {
+        survey.find(
+            "nothing in an archive shows whether its last objects are lost, and --ends-at does not give the last \
+             height that the archiver reported"
+                .into(),
+        );
     }
-    Ok(())
+    require_nothing_lost(args, kind, &survey)?;
+    Ok(survey)
 }
 
-/// Whether any old voter serves members, as they do during a rehearsal.
-fn is_running(old: &Cluster) -> Result<bool> {
-    let profile = old.load()?;
-    let certificate = fs::read_to_string(old.layout().certificate(MemberId::OPERATOR)).ok();
-    let voters = profile.voters().ids().iter();
-    let answers = join_all(voters.map(|id| serves_members(&profile, certificate.as_deref(), id)));
-    block_on(async { Ok(answers.await.contains(&true)) })
+fn require_nothing_lost(args: &Args, kind: &Kind, survey: &Survey) -> Result<()> {
+    let findings = String::from_iter(survey.findings().iter().map(|it| format!("\n  {it}")));
+    ensure!(
+        findings.is_empty() || args.give_up_after.is_some(),
+        "{}, but:{findings}\nNothing was restored. {} To give up all that came after it, or to rehearse, add \
+         --give-up-after {}",
+        kind.ends(&survey.end),
+        kind.advice(),
+        survey.end.height
+    );
+    Ok(())
 }
 
 /// What a restore reads.
 struct Source {
+    kind: Kind,
     backup: Backup,
     is_given_up: bool,
     /// False for an archive by default, since it goes on holding the blocks below the old floor.
     may_lower_floor: bool,
+}
+
+enum Kind {
+    Backup,
+    Archive,
+    Disk(Box<Config>),
+}
+
+impl Kind {
+    fn ends(&self, end: &Header) -> String {
+        let source = match self {
+            Self::Backup => "the backup".into(),
+            Self::Archive => "the archive".into(),
+            Self::Disk(config) => format!("the history in {}", config.data_dir.display()),
+        };
+        format!("{source} ends at block {} of {}", end.height, crate::member::time(end.time))
+    }
+
+    /// How to keep what such a source lacks.
+    fn advice(&self) -> &'static str {
+        match self {
+            Self::Backup => {
+                "Restore a later backup or the archive, or go on from the disks with `kestrel recover`."
+            }
+            Self::Archive => {
+                "If the archive is short, name its other copies too, or go on from the disks with `kestrel recover`."
+            }
+            Self::Disk(_) => {
+                "Name the disk or the archive that holds most. Start a disk's replica once and stop it, which moves \
+                 the final blocks of its log into its history."
+            }
+        }
+    }
 }
 
 /// Whether the settings of any old replica require members' certificates. A backup does not record that.
@@ -408,7 +431,8 @@ fn draw_cluster_id(old_tags: &[u64], mut random: impl FnMut() -> [u8; 32]) -> Cl
     }
 }
 
-/// Verifies the backup, and writes its history to a replica's disk on the way.
+/// Verifies the backup, and writes its history to a replica's disk on the way. Also says whether the old
+/// ledger has an archiver's mark.
 fn refound(
     backup: &Backup,
     may_lower_floor: bool,
@@ -416,7 +440,7 @@ fn refound(
     disk: &RealDisk,
     cluster: ClusterId,
     keys: &[SigningKey],
-) -> Result<(Ledger, [MemberKey; 2])> {
+) -> Result<((Ledger, [MemberKey; 2]), bool)> {
     let owner = HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
     let mut history = History::open_at(disk.clone(), HistoryOptions::default(), owner)?;
     history.give_up_through(backup.manifest.first.previous())?;
@@ -434,6 +458,7 @@ fn refound(
         endorse(&mut certificate, cluster, keys);
         history.append(&FinalBlock { executed, certificate: Some(certificate) })?;
     }
+    let is_archived = ledger.final_state().is_archived();
     let mut ledger = ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
     let floor = floor_of(&ledger);
@@ -450,7 +475,7 @@ fn refound(
     let (block, operator) = replace_operator_keys(&mut ledger, first)?;
     history.append(&block)?;
     history.sync()?;
-    Ok((ledger, operator))
+    Ok(((ledger, operator), is_archived))
 }
 
 fn floor_of(ledger: &Ledger) -> Height {

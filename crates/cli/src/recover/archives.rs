@@ -1,6 +1,6 @@
 //! What the archives hold. It may be more than any disk that is left.
 
-use std::{collections::BTreeSet, thread};
+use std::thread;
 
 use anyhow::Result;
 use kestrel_archive::Reader;
@@ -13,19 +13,23 @@ use crate::{
     layout::Layout,
 };
 
+const UNNAMED: &str = "\n\nAn archiver has followed this ledger, and its archive may hold more than these disks. \
+    Name it with --archive LOCATION. To give it up unread instead, name it with --without-archive LOCATION.";
+
 impl Replicas {
     /// A paragraph for each copy of an archive that holds requests which `onward` would not inherit, or may,
     /// unless the operator has given it up.
-    pub(super) fn archive_advice(
+    pub(super) async fn archive_advice(
         &self,
         disks: &[Disk],
         onward: &Timeline,
         args: &Args,
     ) -> Result<String> {
-        let layout = Layout(args.dir.clone());
-        let known = register::read(&layout)?;
-        let full =
-            |names: &[String]| BTreeSet::from_iter(names.iter().map(|it| register::full_name(it)));
+        let names =
+            register::read(&Layout(args.dir.clone()), &args.archive, &args.without_archive)?;
+        if names.is_empty() && args.without_archive.is_empty() && self.is_archived(disks).await? {
+            return Ok(UNNAMED.into());
+        }
         let paragraph = |name: &String| match self.last_lost(name, disks, onward) {
             Ok(None) => String::new(),
             Ok(Some(height)) => format!(
@@ -38,10 +42,18 @@ impl Replicas {
                  Make it readable if you can. Otherwise add --without-archive {name}"
             ),
         };
-        let names = &(&full(&known) | &full(&args.archive)) - &full(&args.without_archive);
         // An archive is read on a runtime of its own, which this thread cannot enter.
         let read = || names.iter().map(paragraph).collect();
         Ok(thread::scope(|scope| scope.spawn(read).join()).expect("reading does not panic"))
+    }
+
+    /// Whether the disk that is final furthest has an archiver's mark.
+    async fn is_archived(&self, disks: &[Disk]) -> Result<bool> {
+        let furthest = disks
+            .iter()
+            .max_by_key(|it| (it.final_term, it.final_height))
+            .expect("there are voters");
+        Ok(self.read_state(furthest.replica, &[]).await?.is_archived())
     }
 
     /// The archive's last block with requests that `onward` would be the first to give up.

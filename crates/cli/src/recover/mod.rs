@@ -60,7 +60,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STANDSTILL: Duration = Duration::from_secs(1);
 
 const VOTERS_CHANGED: &str = "\n\nThe best log ended in a change of the voters, which has now taken effect. \
-    The new voters are closed too, though any of release 0.2.0 was open for a moment. After `kestrel open`, run that \
+    The new voters are closed too. After `kestrel open`, run that \
     `kestrel roster change` again, to update the profile.";
 const UNCLOSED: &str = "the ledger is recovered. But if its best log ended in a change of the voters, the new \
     ones may be open to members";
@@ -84,7 +84,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     without_observer: Vec<u8>,
     /// A copy of the archive, to compare with the disks. Repeat it for each that `archive-locations` in --dir
-    /// does not list.
+    /// does not list. If the ledger shows that it has an archive, at least one copy must be named or given up.
     #[arg(long, value_name = "LOCATION")]
     archive: Vec<String>,
     /// Give up whatever this copy of the archive holds beyond the disks. It is needed for each one that holds
@@ -153,7 +153,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         );
         let best = disk_of(&disks, best);
         let uncertified = replicas.uncertified(&disks, best, &args).await?;
-        replicas.order(&disks, (best, timeline), &uncertified, &args, "nothing was changed")?;
+        replicas
+            .order(&disks, (best, timeline), &uncertified, &args, "nothing was changed")
+            .await?;
         let closed = replicas.close(&layout, args.key.as_deref()).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")?;
         disks = replicas.inspect_at_rest(deadline).await?;
@@ -177,7 +179,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             summary["undoes_a_recovery"] = is_fork.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
-                let archives = replicas.archive_advice(&disks, &timeline, &args)?;
+                let archives = replicas.archive_advice(&disks, &timeline, &args).await?;
                 summary["archive_may_hold_more"] = (!archives.is_empty()).into();
                 elsewhere += &archives;
                 let text = format!(
@@ -188,10 +190,11 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             };
             let effect = "the replicas were only closed to members";
             ensure_height(&disks, confirmed, effect)?;
-            let order = replicas.order(&disks, (best, timeline), &uncertified, &args, effect)?;
+            let order =
+                replicas.order(&disks, (best, timeline), &uncertified, &args, effect).await?;
             // The cut may drop a key's own revocation.
             Revocations(layout.revocations(), replicas.profile.cluster).add(&uncertified.named)?;
-            let mut text = aftermath(height, is_fork, &args);
+            let mut text = uncertified.executed() + &aftermath(height, is_fork, &args);
             if let Some(kept) = order.cut_through.and(order.timeline.branch_points.last()) {
                 summary["cut_after"] = kept.height.0.into();
                 text += &format!("\n\nThe blocks above height {} were cut.", kept.height);
@@ -240,15 +243,6 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
-}
-
-pub(crate) async fn serves_members(
-    profile: &Profile,
-    certificate: Option<&str>,
-    id: ReplicaId,
-) -> bool {
-    let ping = ping_replica(profile, certificate, id);
-    matches!(timeout(CALL_TIMEOUT, ping).await, Ok(Ok(it)) if it.serving)
 }
 
 fn disk_of(disks: &[Disk], id: ReplicaId) -> &Disk {
@@ -365,7 +359,7 @@ impl Replicas {
     }
 
     /// The order to go on from the `best` log. It fails with this `effect` if the operator has yet to choose.
-    fn order(
+    async fn order(
         &self,
         disks: &[Disk],
         (best, mut timeline): (&Disk, Timeline),
@@ -379,7 +373,7 @@ impl Replicas {
         if let Some(kept) = cut_after {
             timeline = timeline.inheriting_through(kept);
         }
-        let advice = self.archive_advice(disks, &timeline, args)?;
+        let advice = self.archive_advice(disks, &timeline, args).await?;
         ensure!(
             advice.is_empty(),
             "this could give up blocks that an archive holds, so {effect}.{advice}"
@@ -445,7 +439,8 @@ impl Replicas {
     }
 
     async fn serves_members(&self, id: ReplicaId) -> bool {
-        serves_members(&self.profile, self.certificate.as_deref(), id).await
+        let ping = ping_replica(&self.profile, self.certificate.as_deref(), id);
+        matches!(timeout(CALL_TIMEOUT, ping).await, Ok(Ok(it)) if it.serving)
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {

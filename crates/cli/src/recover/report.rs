@@ -71,7 +71,7 @@ pub(super) fn proposal(
         "{kept}. So would the rest of the best log, \
          that of replica {best}, which ends at height {end}. {loss}{dispute}{cut}\n\n\
          {requests}Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
-         an archiver runs on another machine, name its archive with --archive. If \
+         an archive is not listed, name it with --archive. If \
          a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
          Otherwise run this. It keeps the members out until you have made again each revocation, \
          freeze, suspension and retirement that is lost:\n\n    \

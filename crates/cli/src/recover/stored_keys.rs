@@ -69,13 +69,22 @@ impl Replicas {
     ) -> Result<Vec<pb::StoredKey>> {
         let mut stored = Vec::new();
         for ids in ids.chunks(RecoveryOrder::KEYS_READ_MAX) {
-            let ids = Vec::from_iter(ids.iter().map(|id| (*id, Height(0))));
-            let question = pb::RecoverRequest {
-                read_keys: Some(ids[..].into()),
-                ..self.request(replica, &RecoveryOrder::default())
-            };
-            stored.extend(self.send(replica, question).await?.keys);
+            stored.extend(self.read_state(replica, ids).await?.keys);
         }
         Ok(stored)
+    }
+
+    /// A replica's answer, with what its final state says of these keys and of an archive.
+    pub(super) async fn read_state(
+        &self,
+        replica: ReplicaId,
+        ids: &[Identity],
+    ) -> Result<pb::RecoverResponse> {
+        let ids = Vec::from_iter(ids.iter().map(|id| (*id, Height(0))));
+        let question = pb::RecoverRequest {
+            read_keys: Some(ids[..].into()),
+            ..self.request(replica, &RecoveryOrder::default())
+        };
+        self.send(replica, question).await
     }
 }

@@ -24,7 +24,7 @@ use crate::{
     revocations::{ExactKey, Revocations, added_by, parse_ids},
 };
 
-/// The text lists this many requests of revoked keys. The JSON has them all.
+/// The text lists this many requests in a row. The JSON has them all.
 const REQUESTS_SHOWN_MAX: usize = 50;
 
 /// A key that `--revoked` names.
@@ -249,12 +249,29 @@ impl Uncertified {
         self.batches.iter().find(|it| it.is_revoked).map(|it| it.parent)
     }
 
-    fn revoked_requests(&self) -> impl Iterator<Item = (Height, &Batch, &Request)> {
-        self.batches.iter().filter(|it| it.is_revoked).flat_map(
+    /// The requests of the revoked keys, or else all the others.
+    fn requests(&self, of_revoked: bool) -> impl Iterator<Item = (Height, &Batch, &Request)> {
+        self.batches.iter().filter(move |it| it.is_revoked == of_revoked).flat_map(
             |Ordered { parent, batch, .. }| {
                 batch.requests.iter().map(move |request| (parent.height.next(), batch, request))
             },
         )
+    }
+
+    fn lines(&self, of_revoked: bool) -> String {
+        let line = |(height, batch, request): (Height, &Batch, &Request)| {
+            let (Batch { client, key, .. }, (_, operation)) = (batch, describe_request(request));
+            format!(
+                "\n  height {height}, key {}:{key}, client {}, number {}: {operation}",
+                client.member, client.number, request.seq
+            )
+        };
+        let mut requests = self.requests(of_revoked);
+        let mut lines = String::from_iter(requests.by_ref().take(REQUESTS_SHOWN_MAX).map(line));
+        if let more @ 1.. = requests.count() {
+            lines += &format!("\n  and {more} more, which --json lists");
+        }
+        lines
     }
 
     fn requests_by_key(&self) -> BTreeMap<(MemberId, KeyId), usize> {
@@ -265,6 +282,17 @@ impl Uncertified {
             }
         }
         counts
+    }
+
+    /// A paragraph that lists the requests which the recovery executes, whatever is chosen for the revoked keys.
+    pub(super) fn executed(&self) -> String {
+        match self.lines(false) {
+            lines if lines.is_empty() => lines,
+            lines => format!(
+                "The recovery executes these uncertified requests. The lost disks may have refused a repeat of \
+                 one, so show each member its own:\n{lines}\n\n"
+            ),
+        }
     }
 
     /// Paragraphs for the operator, each followed by a blank line.
@@ -278,6 +306,7 @@ impl Uncertified {
                  MEMBER:KEY, and how many each has sent or approved:\n{counts}\n\n"
             );
         }
+        text += &self.executed();
         match self.cut_after() {
             Some(kept) => text += &self.choice(best, kept),
             None if has_named_keys => {
@@ -295,18 +324,7 @@ impl Uncertified {
     }
 
     fn choice(&self, best: &Disk, kept: BlockId) -> String {
-        let line = |(height, batch, request): (Height, &Batch, &Request)| {
-            let (Batch { client, key, .. }, (_, operation)) = (batch, describe_request(request));
-            format!(
-                "\n  height {height}, key {}:{key}, client {}, number {}: {operation}",
-                client.member, client.number, request.seq
-            )
-        };
-        let mut requests = self.revoked_requests();
-        let mut lines = String::from_iter(requests.by_ref().take(REQUESTS_SHOWN_MAX).map(line));
-        if let more @ 1.. = requests.count() {
-            lines += &format!("\n  and {more} more, which --json lists");
-        }
+        let lines = self.lines(true);
         let others = self.batches.iter().filter(|it| it.parent >= kept && !it.is_revoked);
         let others: usize = others.map(|it| it.batch.requests.len()).sum();
         let cut = match best.can_cut_by_key {
@@ -339,7 +357,8 @@ impl Uncertified {
         };
         json!({
             "keys": Vec::from_iter(self.requests_by_key().into_iter().map(key)),
-            "revoked": Vec::from_iter(self.revoked_requests().map(request)),
+            "revoked": Vec::from_iter(self.requests(true).map(request)),
+            "executed": Vec::from_iter(self.requests(false).map(request)),
         })
     }
 }

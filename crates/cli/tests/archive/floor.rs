@@ -78,10 +78,9 @@ async fn age_frees_only_the_blocks_that_are_that_old() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_replicas_setting_for_size_keeps_at_least_that_much() -> Result<()> {
-    let cluster = Cluster::launch(spec(1).set("storage.retention_mib=1")).await?;
-    let (archiver, bank) = (Embedded::start(&cluster, Retention::default())?, bank(&cluster)?);
+/// Has 25 thousands of payments archived, and returns the height at which each thousand ends.
+async fn pay_two_megabytes(cluster: &Cluster, archiver: &Embedded) -> Result<Vec<Height>> {
+    let bank = bank(cluster)?;
     let reference = Some("x".repeat(64).into());
     let large = Operation::Transfer(Transfer {
         reference,
@@ -90,15 +89,29 @@ async fn the_replicas_setting_for_size_keeps_at_least_that_much() -> Result<()> 
     // A thousand of these take between 70 and 100 KB.
     let mut heights = Vec::new();
     for thousand in 0..25u64 {
-        let send = |nth: u64| bank.submit(1, Seq(thousand * 1000 + nth), large.clone());
+        let send = |nth: u64| bank.submit(2, Seq(thousand * 1000 + nth), large.clone());
         let height =
             futures_util::future::try_join_all((1..=1000).map(send)).await?[999].place.height;
         archiver.until(|it| it.archived_height >= height).await?;
         heights.push(height);
     }
-    archiver.until(|it| it.floor > heights[7]).await?;
-    drop(archiver);
-    assert!(floor(&cluster).await? <= heights[14]);
+    Ok(heights)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_replicas_setting_for_size_keeps_at_least_that_much() -> Result<()> {
+    // An archiver that is told to keep less still frees what the replica allows, and says what holds it.
+    for retention in [Retention::default(), Retention { age: None, bytes: Some(0) }] {
+        let cluster = Cluster::launch(spec(1).set("storage.retention_mib=1")).await?;
+        let archiver = Embedded::start(&cluster, retention)?;
+        let heights = pay_two_megabytes(&cluster, &archiver).await?;
+        archiver.until(|it| it.floor > heights[7]).await?;
+        if retention.bytes.is_some() {
+            archiver.until_floor_says("the replicas keep more").await?;
+        }
+        drop(archiver);
+        assert!(floor(&cluster).await? <= heights[14]);
+    }
     Ok(())
 }
 
@@ -128,14 +141,16 @@ async fn an_archive_that_begins_late_says_so_and_one_that_the_floor_has_passed_s
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_floor_still_rises_after_the_operator_has_retired_its_old_clients() -> Result<()> {
-    let cluster = Cluster::launch(spec(1)).await?;
+    let cluster = Cluster::launch(spec(1).set("storage.retention_mib=1")).await?;
     kestrel(&cluster, "member retire-clients 0 --first 1000 --last 999999999999").await?;
     let early = pay(&cluster, 1..=2).await?[1].height;
     kestrel(&cluster, &once("--to a")).await?;
     kestrel(&cluster, &giving_up_below(early)).await?;
     assert_eq!(floor(&cluster).await?, early);
     let late = pay(&cluster, 3..=3).await?[0];
-    Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.floor > late.height).await?;
+    let archiver = Embedded::start(&cluster, Retention::default())?;
+    pay_two_megabytes(&cluster, &archiver).await?;
+    archiver.until(|it| it.floor > late.height).await?;
     until_too_old(&cluster, late).await
 }
 
@@ -153,7 +168,7 @@ async fn a_restored_cluster_holds_the_history_that_restore_names_although_the_fl
     kestrel(&old, &once("--to a")).await?;
 
     for (dir, options, first) in [("recent", "", raised), ("all", " --from-height 1", Height(1))] {
-        let summary = kestrel(&old, &format!("restore a --dir {dir}{options}")).await?;
+        let summary = restore(&old, "a", &format!("--dir {dir}{options}")).await?;
         let home = RealDisk::new(old.dir().join(dir).join("replica-0"))?;
         let (ledger, _) =
             kestrel_node::load_snapshot(&home, "genesis.snapshot", Default::default())?;

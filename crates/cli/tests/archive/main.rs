@@ -128,6 +128,12 @@ fn giving_up_below(height: Height) -> String {
     format!("floor raise --to {height} --give-up 1-{}", height.previous())
 }
 
+/// Restores an archive that ends where its own status says.
+async fn restore(cluster: &Cluster, archive: &str, options: &str) -> Result<Value> {
+    let end = &kestrel(cluster, &format!("archive status --from {archive}")).await?["height"];
+    kestrel(cluster, &format!("restore {archive} --ends-at {end} {options}")).await
+}
+
 /// Starts a process that ends when it is dropped.
 fn spawn(mut command: Command) -> Result<tokio::process::Child> {
     command.stdout(Stdio::null()).stderr(Stdio::null());
@@ -169,8 +175,11 @@ struct Embedded {
 }
 
 impl Embedded {
+    /// No replica lets an archiver's key free blocks that are seconds old, so that takes the operator's.
     fn start(cluster: &Cluster, retention: Retention) -> Result<Self> {
         let dir = cluster.dir();
+        let key_file =
+            if retention.age.is_some() { "keys/operator.key" } else { "keys/archiver.key" };
         let location = |name: &str| {
             let location = Location::create(&dir.join(name).to_string_lossy())?;
             Ok(Location { medium: Medium::Device(name.into()), ..location })
@@ -178,7 +187,7 @@ impl Embedded {
         let locations = COPIES.into_iter().map(location).collect::<Result<_>>()?;
         let connect = Box::new(move || {
             let profile = Profile::load(dir.join("cluster.toml"))?;
-            let key = fs::read_to_string(dir.join("keys/archiver.key"))?.trim().parse()?;
+            let key = fs::read_to_string(dir.join(key_file))?.trim().parse()?;
             let options =
                 kestrel_client::Options { deadline: Duration::from_secs(5), ..Default::default() };
             Ok((Client::new(&profile, key, options)?, profile))

@@ -174,8 +174,14 @@ async fn a_restore_compares_the_archives_end_with_what_else_is_known() -> Result
     let end = kestrel(&cluster, "archive status --from a").await?["height"].clone();
     pay(&cluster, 2..=2).await?;
     kestrel(&cluster, &once("--to b")).await?;
-    run(&cluster, "restore a --dir new").await?.assert_says(1, "holds later requests");
+    let short = format!("restore a --dir new --ends-at {end}");
+    for place in ["data holds later", "/b holds later", "replica 0 holds later"] {
+        run(&cluster, &short).await?.assert_says(1, place);
+    }
     run(&cluster, "restore a --dir new --ends-at 9999").await?.assert_says(1, "names block 9999");
-    kestrel(&cluster, "restore b --dir whole").await?;
-    kestrel(&cluster, &format!("restore a --dir new --ends-at {end}")).await.map(drop)
+    run(&cluster, "restore b --dir whole").await?.assert_says(1, "--ends-at does not give");
+    assert_eq!(restore(&cluster, "b", "--dir whole").await?["gave_up"], json!([]));
+    let restored = kestrel(&cluster, &format!("{short} --give-up-after {end}")).await?;
+    assert_eq!(restored["gave_up"].as_array().map(Vec::len), Some(3));
+    Ok(())
 }

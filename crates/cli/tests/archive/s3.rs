@@ -80,8 +80,9 @@ async fn a_bucket_lets_the_floor_rise_and_serves_receipts_audits_and_a_restore()
     let kestrel = async |words: String| {
         Ended::of(server.command(&cluster, &(words + " --json"))?).await?.json(0)
     };
-    let follow =
-        format!("archive --to {ARCHIVE} --keep-days 0 --flush-ms 100 --snapshot-seconds 1");
+    let follow = format!(
+        "archive --to {ARCHIVE} --store-replicates --as 0 --keep-days 0 --flush-ms 100 --snapshot-seconds 1"
+    );
     let mut archiver = spawn(server.command(&cluster, &follow)?)?;
     let first = pay(&cluster, 1..=30).await?[0];
     until_too_old(&cluster, first).await?;
@@ -102,7 +103,7 @@ async fn a_bucket_lets_the_floor_rise_and_serves_receipts_audits_and_a_restore()
     let audit = kestrel(format!("audit {ARCHIVE}")).await?;
     assert_eq!((&audit["first_height"], &audit["executed_after"]), (&json!(1), &json!(0)));
     assert_eq!(
-        kestrel(format!("restore {ARCHIVE} --dir new")).await?["restored_height"],
+        kestrel(format!("restore {ARCHIVE} --dir new --ends-at {}", audit["height"])).await?["restored_height"],
         audit["height"]
     );
     assert_eq!(kestrel(format!("archive scrub --from {ARCHIVE}")).await?["repaired"], 0);

@@ -72,7 +72,7 @@ async fn a_snapshot_lost_everywhere_gives_way_to_the_one_before() -> Result<()> 
         damage(files(&cluster.dir().join("a/state")).last().context("it has no snapshot")?)?;
         run(&cluster, &words).await?.assert_says(code, "has lost the snapshot");
         assert_holds(&cluster, &["a"], amount as i64).await?;
-        kestrel(&cluster, &format!("restore a --dir new-{amount}")).await?;
+        restore(&cluster, "a", &format!("--dir new-{amount}")).await?;
         run(&cluster, &words).await?.assert_says(code, "has lost the snapshot");
         let height = super::alarms::only_alarm(&cluster).await?.height;
         kestrel(&cluster, &format!("archive resolve {height} --accept --from a")).await?;
@@ -170,5 +170,5 @@ async fn a_restarted_archiver_goes_on_above_lost_blocks() -> Result<()> {
     let [from, to] = [0, 1].map(|nth| places[nth].height);
     let period = format!("--from a --from-height {from} --to-height {to}");
     assert_eq!(changes(&cluster, &period).await?, [4, 5]);
-    kestrel(&cluster, "restore a --dir new").await.map(drop)
+    restore(&cluster, "a", "--dir new").await.map(drop)
 }

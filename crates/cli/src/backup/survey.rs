@@ -1,0 +1,226 @@
+//! The search for requests that a restore would give up: on the old disks, in the archives, and at the voters.
+//!
+//! A place that is there and cannot be read counts as one that holds more. A cluster that is gone cannot be asked.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use kestrel_archive::Reader;
+use kestrel_client::{Client, Profile, ping_replica};
+use kestrel_server::Config;
+use kestrel_store::history::StoredBlock;
+use kestrel_types::{Batch, ClusterKeys, Header, Height, MemberId, ReplicaId, codec};
+use tokio::time::timeout;
+
+use super::old_disks::{decode, disks, holds_requests, is_later, later_on_disk, matters};
+use crate::{
+    archive::{self, register},
+    block_on,
+    member::session::Connection,
+};
+
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
+const UNNAMED_ARCHIVE: &str = "an archiver has followed this ledger, and its archive may hold later requests: name it \
+    with --archive LOCATION";
+
+pub(super) struct Survey {
+    /// The last header of what is restored.
+    pub(super) end: Header,
+    /// The places that were read, and hold nothing later.
+    pub(super) compared: Vec<String>,
+    findings: Vec<String>,
+    knows_an_archive: bool,
+    has_seen_mark: bool,
+}
+
+/// The first later block with requests that a search has met, and whether it passed an archiver's mark.
+#[derive(Default)]
+struct Later {
+    height: Option<Height>,
+    has_mark: bool,
+}
+
+impl Later {
+    /// Whether a search ends at these batches.
+    fn ends_at(&mut self, batches: &[Batch], end: &Header) -> bool {
+        self.has_mark |=
+            batches.iter().any(|it| it.client == it.sender().archive_mark(end.cluster));
+        batches.iter().any(matters)
+    }
+}
+
+impl Survey {
+    /// The source may be a `disk`, whose log is searched too, or `copies` of an archive. The operator has named
+    /// `archives` beyond the listed ones.
+    pub(super) fn make(
+        end: Header,
+        old: &Connection,
+        disk: Option<&Config>,
+        copies: &[PathBuf],
+        archives: &[String],
+    ) -> Result<Self> {
+        let (layout, profile) = (old.layout(), old.cluster.load()?);
+        let copies = Vec::from_iter(copies.iter().map(|it| it.to_string_lossy().into_owned()));
+        let archives = register::read(&layout, archives, &copies)?;
+        let knows_an_archive = !(copies.is_empty() && archives.is_empty());
+        let mut survey = Self {
+            end,
+            compared: Vec::new(),
+            findings: Vec::new(),
+            knows_an_archive,
+            has_seen_mark: false,
+        };
+
+        let path = |config: &Config| fs::canonicalize(&config.data_dir).ok();
+        let beside =
+            Vec::from_iter(disks(&layout, &end).filter(|it| path(it) != disk.and_then(path)));
+        for config in beside.iter().chain(disk) {
+            // An empty directory is a disk that is lost, or was never used.
+            if fs::read_dir(&config.data_dir).map_or(true, |mut files| files.next().is_some()) {
+                survey.note(config.data_dir.display().to_string(), search_disk(config, &end));
+            }
+        }
+        for settings in layout.configs() {
+            let data = settings.with_file_name("data");
+            if let Err(error) = Config::load(&settings, &[])
+                && data.is_dir()
+            {
+                survey.note(data.display().to_string(), Err(error.into()));
+            }
+        }
+        for name in archives {
+            survey.note(
+                format!("the archive in {name}"),
+                search_archive(&name, profile.keys(), &end),
+            );
+        }
+        let voters = profile.voters().ids();
+        let answers = join_all(voters.iter().map(|id| search_voter(old, &profile, id, &end)));
+        for (id, answer) in voters.iter().zip(block_on(async { Ok(answers.await) })?) {
+            if let Some(searched) = answer {
+                survey.note(format!("the running replica {id}"), searched);
+            }
+        }
+        Ok(survey)
+    }
+
+    fn note(&mut self, place: String, searched: Result<Later>) {
+        self.has_seen_mark |= searched.as_ref().is_ok_and(|it| it.has_mark);
+        match searched.map(|it| it.height) {
+            Ok(None) => self.compared.push(place),
+            Ok(Some(height)) => {
+                self.find(format!("{place} holds later requests, in block {height}"))
+            }
+            Err(error) => self.find(format!("{place} may hold later requests: {error:#}")),
+        }
+    }
+
+    pub(super) fn find(&mut self, finding: String) {
+        self.findings.push(finding);
+    }
+
+    /// The source itself shows that the ledger has an archive.
+    pub(super) fn note_mark(&mut self) {
+        self.has_seen_mark = true;
+    }
+
+    /// Each reason to think that the restore loses requests.
+    pub(super) fn findings(&self) -> Vec<&str> {
+        let unnamed = (self.has_seen_mark && !self.knows_an_archive).then_some(UNNAMED_ARCHIVE);
+        self.findings.iter().map(String::as_str).chain(unnamed).collect()
+    }
+
+    /// A last paragraph for a restore that has been made.
+    pub(super) fn describe(&self) -> String {
+        let (findings, height) = (self.findings(), self.end.height);
+        match (findings.is_empty(), self.compared.is_empty()) {
+            (false, _) => format!(
+                "\n\nOpening the new cluster GIVES UP all that came after block {height}:\n  {}",
+                findings.join("\n  ")
+            ),
+            (true, false) => {
+                format!("\n\nNo later request is in {}.", self.compared.join(", or in "))
+            }
+            (true, true) => format!(
+                "\n\nNo old disk, other archive or running voter was found, so nothing shows what came after block \
+                 {height}. If a disk is left on an old replica's machine, it may hold more."
+            ),
+        }
+    }
+}
+
+fn search_disk(config: &Config, end: &Header) -> Result<Later> {
+    let mut later = Later::default();
+    let height = later_on_disk(config, end, |batches| later.ends_at(batches, end))?;
+    Ok(Later { height, ..later })
+}
+
+fn search_archive(name: &str, keys: ClusterKeys, end: &Header) -> Result<Later> {
+    // A block of a newer timeline is later at any height.
+    let rank = |it: &Header| (it.term.timeline(), it.height);
+    for stored in
+        Reader::open(archive::open(&[name.into()], keys.cluster)?, keys)?.blocks_from_end()
+    {
+        let stored = stored?;
+        if stored.header.cluster != end.cluster || rank(&stored.header) <= rank(end) {
+            break;
+        } else if holds_requests(&stored)? {
+            return Ok(Later { height: Some(stored.header.height), has_mark: true });
+        }
+    }
+    Ok(Later::default())
+}
+
+/// `None` if no replica of the old cluster answers at that voter's address.
+async fn search_voter(
+    old: &Connection,
+    profile: &Profile,
+    id: ReplicaId,
+    end: &Header,
+) -> Option<Result<Later>> {
+    let layout = old.layout();
+    let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
+    let ping =
+        timeout(PING_TIMEOUT, ping_replica(profile, certificate.as_deref(), id)).await.ok()?;
+    let reached = match ping {
+        Ok(answer) if answer.cluster == end.cluster.0.0 => Some(Height(answer.final_height)),
+        // It has shown a certificate of the old cluster, and wants one too.
+        Err(status) if format!("{status:?}").contains("CertificateRequired") => None,
+        _ => return None,
+    };
+    let keys = [layout.key(MemberId::OPERATOR), layout.archiver_key()];
+    let key = keys.iter().find(|it| it.exists()).unwrap_or(&keys[0]);
+    let searched =
+        async { search_history(&old.connect(key)?.0.pinned(id), end, reached).await }.await;
+    Some(match (searched, reached) {
+        (Err(_), Some(reached)) if reached <= end.height => Ok(Later::default()),
+        (searched, _) => searched.context("it answers, but cannot be compared"),
+    })
+}
+
+/// Reads the blocks after `end` from a replica, which says that it has `reached` a height.
+async fn search_history(client: &Client, end: &Header, reached: Option<Height>) -> Result<Later> {
+    // A recovery may have replaced the source's last blocks, so the search begins with a block at or below its end.
+    let mut after = reached.unwrap_or(end.height).min(end.height).previous();
+    let mut later = Later::default();
+    loop {
+        let page = client.export_history_after(after).await?;
+        if page.is_empty() {
+            return Ok(later);
+        }
+        for bytes in page {
+            let stored: StoredBlock = codec::decode(&bytes)?;
+            let Header { height, term, .. } = stored.header;
+            ensure!(height <= after.max(end.height).next(), "it has deleted those below {height}");
+            after = height;
+            let is_replaced = height <= end.height && term.timeline() > end.term.timeline();
+            ensure!(!is_replaced, "a recovery has replaced block {height}");
+            if is_later(stored.header.id(), end)
+                && later.ends_at(&decode(&stored)?.executed.body.batches, end)
+            {
+                return Ok(Later { height: Some(height), ..later });
+            }
+        }
+    }
+}
