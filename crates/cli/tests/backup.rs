@@ -606,7 +606,8 @@ async fn a_damaged_backup_is_refused() -> Result<()> {
             fs::write(&path, damaged)?;
             assert_refused(&cluster, &backup, "damaged").await?;
             let words = ["restore", &backup.to_string_lossy(), "--dir"];
-            assert!(kestrel(&cluster, &words, &target).await.is_err());
+            let error = kestrel(&cluster, &words, &target).await.unwrap_err().to_string();
+            assert!(error.contains("damaged"), "{error}");
             assert_eq!(fs::read_dir(&target).into_iter().flatten().count(), 0);
         }
         fs::write(&path, sound)?;
