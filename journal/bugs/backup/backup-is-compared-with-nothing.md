@@ -1,6 +1,6 @@
 # The restore of a backup overlooked the archive and the old disks
 
-**Status:** partly fixed. A backup is still restored beside newer disks, with a warning.
+**Status:** fixed. Every restore makes one survey: see [History is given up only by name](../../decisions/history-by-name.md). The rest of this page describes the first fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A recovery settles an attempt whose repeat was refused
 
-**Status:** open.
+**Status:** stated limit. `recover` lists each uncertified request that it executes: see [History is given up only by name](../../decisions/history-by-name.md).
 
 ## How it showed
 

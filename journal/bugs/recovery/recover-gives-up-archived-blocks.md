@@ -1,6 +1,6 @@
 # `recover` gave up what the archive held
 
-**Status:** fixed for an archive that the cluster's directory lists, or that `--archive` names.
+**Status:** fixed. The archiver now also marks the ledger, so an archive that nothing names is asked for: see [History is given up only by name](../../decisions/history-by-name.md).
 
 ## How it showed
 

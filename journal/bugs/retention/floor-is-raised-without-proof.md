@@ -1,6 +1,6 @@
 # `floor raise` deleted history without proof that it was kept
 
-**Status:** partly fixed. A script that still gives `--yes` gets no check.
+**Status:** fixed. `--yes` is gone, and a gateway bounds an archiver's key: see [History is given up only by name](../../decisions/history-by-name.md). The rest of this page describes the first fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A short archive was restored without a word
 
-**Status:** partly fixed. With neither an old disk beside the profile nor `--ends-at`, a short archive is still restored.
+**Status:** fixed. An archive now demands `--ends-at`, which only checks: see [History is given up only by name](../../decisions/history-by-name.md). The rest of this page describes the first fix.
 
 ## How it showed
 

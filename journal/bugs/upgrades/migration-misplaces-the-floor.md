@@ -1,6 +1,6 @@
 # The migration set the floor below blocks that nobody held
 
-**Status:** partly fixed. The blocks that are set aside are kept, but no command serves them or backs them up.
+**Status:** fixed. The floor starts at the lowest block that anybody holds: see [History is given up only by name](../../decisions/history-by-name.md). The rest of this page describes the first fix.
 
 ## How it showed
 
