@@ -28,7 +28,7 @@ desk.attempt(f"archive resolve {height} --accept --from s3://b/a")
 lines = [
     f"archive --once --key {desk.keys}/archiver.key --to s3://b/a",
     f"archive receipt {paid}:0 --from s3://b/a",
-    desk.ending("restore s3://b/a --dir new --replicas 3"),
 ]
 codes = [desk.attempt(line)[0] for line in lines]
+codes.append(desk.attempt(desk.ending("restore s3://b/a --dir new --replicas 3"))[0])
 verdict(any(codes) and f"the archiver, a receipt and a restore exit with {codes}")

@@ -25,6 +25,6 @@ else:
 desk.run("archive scrub --from s3://b/a", exits=1)
 before = desk.floor()
 desk.next_height()
-code, _ = desk.attempt(f"archive --once --key {desk.keys}/archiver.key {FREE}")
+code, _ = desk.attempt(f"archive --once --key {desk.key_for_archiver(FREE)} {FREE}")
 desk.attempt("archive status --from s3://b/a")
 verdict(desk.floor() > before and f"the floor rose after a loss, and `--once` exits with {code}")

@@ -58,7 +58,8 @@ left_s = int(cluster.api(0, "/v1/holds/7")["expires_us"]) / 1e6 - time.time()
 cluster.stop(*ALL)
 
 new = cluster.home / "new"
-code, said = cluster.cli("restore", cluster.home / "backup", "--dir", new, "--replicas", 3, "--base-port", cluster.port)
+restore = cluster.giving_up(f"restore {cluster.home}/backup --dir {new} --replicas 3 --base-port {cluster.port}")
+code, said = cluster.cli(*restore.split())
 assert code == 0, said
 cluster.dir = new
 cluster.found(is_restored=True)

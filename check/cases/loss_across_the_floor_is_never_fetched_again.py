@@ -30,6 +30,6 @@ for height in re.findall(r"ALARM at height (\d+)", desk.attempt("archive status 
     desk.run(f"archive resolve {height} --accept --from s3://b/a")
 desk.run(f"receipt {paid[3]}:0", 9)
 for _ in range(2):
-    code, _ = desk.attempt(f"archive --once --key {desk.keys}/archiver.key {FREE}")
+    code, _ = desk.attempt(f"archive --once --key {desk.key_for_archiver(FREE)} {FREE}")
 is_lacking = desk.attempt(f"archive receipt {paid[3]}:0 --from s3://b/a")[0] != 0
 verdict((is_lacking or code != 0) and f"block {paid[3]} is on every replica, but is not archived again")

@@ -6,6 +6,8 @@ Promised (docs/integrating.md): a refusal is final, so the member may replace th
 What happens: the dead leader's log is the best, and its attempt settles. With --control there was no first attempt.
 """
 
+import json
+
 from known_kit import IS_CONTROL, Site, transfer, until, verdict
 
 site = Site(replicas=3, sets=["tuning.election_timeout_ms=3000", "tuning.place_leader=false"]).open()
@@ -23,5 +25,9 @@ assert site.gained(201) == 0 and site.api(others[0], "/v1/transfers", payment)["
 site.stop(*others)
 site.empty(*others)
 site.start(0, 1, 2)
+site.offered_height()
+proposal = site.run(f"recover --dir {site.dir} --json", exits=1)
+executed = json.JSONDecoder().raw_decode(proposal)[0]["uncertified"]["executed"]
+assert ("late-payment" in str(executed)) != IS_CONTROL, "`recover` lists each uncertified request that it executes"
 site.recover()
 verdict(site.gained(201) != 0 and "the recovery settled a payment whose refusal had been acknowledged")

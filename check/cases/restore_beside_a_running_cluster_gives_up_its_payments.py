@@ -7,6 +7,7 @@ members' certificates. A backup with no request after it needs no option, althou
 
 import json
 import shutil
+import signal
 
 from known_kit import Site, verdict
 
@@ -21,6 +22,10 @@ assert (report["compared_with"], report["gave_up"]) == (["the running replica 0"
 
 site.ask("transfer --from 101 --to 201 --amount 1", 1)
 restore += " new --deadline-ms 2000"
+site.running[0].send_signal(signal.SIGSTOP)
+assert "It may be paused" in site.run(restore, exits=1)
+site.running[0].send_signal(signal.SIGCONT)
+assert site.ready(0)
 for lacking, words in [("", "holds later requests"), ("operator.pem", "may hold"), ("operator.key", "may hold")]:
     if lacking:
         (site.home / "apart/keys" / lacking).unlink()

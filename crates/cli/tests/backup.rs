@@ -835,15 +835,18 @@ async fn a_backup_that_is_forged_under_the_same_sums_is_neither_sound_nor_restor
     let (_, end) = kestrel_node::load_snapshot(&disk, &snapshot::name(newest), Default::default())?;
     let cut = Manifest { end: end.unwrap(), ..manifest.clone() };
     cut.write(&disk)?;
-    for words in [&restore[..], &["audit", "--from-snapshot"], &["audit"]] {
+    // The cluster holds more than that, which must not be the reason for the refusal.
+    let give_up = format!("--give-up-after={}", cut.end.header.height);
+    let restore_cut = [&restore[..], &[&give_up]].concat();
+    for words in [&restore_cut[..], &["audit", "--from-snapshot"], &["audit"]] {
         let error = kestrel(&cluster, words, &backup).await.unwrap_err().to_string();
         assert!(error.contains("it ends before any seal"), "{words:?}: {error}");
     }
 
     forge(newest)?;
-    for manifest in [manifest.clone(), cut] {
+    for (manifest, restore) in [(manifest.clone(), &restore[..]), (cut, &restore_cut)] {
         manifest.write(&disk)?;
-        for words in [&["audit"][..], &["audit", "--from-snapshot"], &restore] {
+        for words in [&["audit"][..], &["audit", "--from-snapshot"], restore] {
             assert_refused(words).await;
         }
         assert!(!restored.join("cluster.toml").exists());

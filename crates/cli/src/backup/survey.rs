@@ -1,17 +1,17 @@
-//! The search for requests that a restore would give up: on the old disks, in the archives, and at the voters.
+//! The search for requests that a restore would give up: on the old disks, in the archives, and at the running replicas.
 //!
 //! A place that is there and cannot be read counts as one that holds more. A cluster that is gone cannot be asked.
 
 use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::join_all;
 use kestrel_archive::Reader;
-use kestrel_client::{Client, Profile, ping_replica};
-use kestrel_server::Config;
+use kestrel_client::{Client, Profile, ping_replica, refresh_profile};
+use kestrel_server::{Config, name_replicas};
 use kestrel_store::history::StoredBlock;
 use kestrel_types::{Batch, ClusterKeys, Header, Height, MemberId, ReplicaId, codec};
-use tokio::time::timeout;
+use tokio::{net::TcpStream, time::timeout};
 
 use super::old_disks::{decode, disks, holds_requests, is_later, later_on_disk, matters};
 use crate::{
@@ -29,6 +29,8 @@ pub(super) struct Survey {
     pub(super) end: Header,
     /// The places that were read, and hold nothing later.
     pub(super) compared: Vec<String>,
+    /// The voters of which neither a disk nor an answer was found.
+    unseen: Vec<ReplicaId>,
     findings: Vec<String>,
     knows_an_archive: bool,
     has_seen_mark: bool,
@@ -67,6 +69,7 @@ impl Survey {
         let mut survey = Self {
             end,
             compared: Vec::new(),
+            unseen: Vec::new(),
             findings: Vec::new(),
             knows_an_archive,
             has_seen_mark: false,
@@ -75,10 +78,12 @@ impl Survey {
         let path = |config: &Config| fs::canonicalize(&config.data_dir).ok();
         let beside =
             Vec::from_iter(disks(&layout, &end).filter(|it| path(it) != disk.and_then(path)));
+        let mut read = Vec::new();
         for config in beside.iter().chain(disk) {
             // An empty directory is a disk that is lost, or was never used.
             if fs::read_dir(&config.data_dir).map_or(true, |mut files| files.next().is_some()) {
                 survey.note(config.data_dir.display().to_string(), search_disk(config, &end));
+                read.push(config.id);
             }
         }
         for settings in layout.configs() {
@@ -95,13 +100,13 @@ impl Survey {
                 search_archive(&name, profile.keys(), &end),
             );
         }
-        let voters = profile.voters().ids();
-        let answers = join_all(voters.iter().map(|id| search_voter(old, &profile, id, &end)));
-        for (id, answer) in voters.iter().zip(block_on(async { Ok(answers.await) })?) {
-            if let Some(searched) = answer {
-                survey.note(format!("the running replica {id}"), searched);
-            }
+        let mut unseen = profile.voters().ids();
+        read.into_iter().for_each(|id| _ = unseen.remove(id));
+        for (id, searched) in block_on(async { Ok(search_replicas(old, profile, &end).await) })? {
+            unseen.remove(id);
+            survey.note(format!("the running replica {id}"), searched);
         }
+        survey.unseen = unseen.iter().collect();
         Ok(survey)
     }
 
@@ -131,22 +136,26 @@ impl Survey {
         self.findings.iter().map(String::as_str).chain(unnamed).collect()
     }
 
-    /// A last paragraph for a restore that has been made.
+    /// The last paragraphs for a restore that has been made.
     pub(super) fn describe(&self) -> String {
-        let (findings, height) = (self.findings(), self.end.height);
-        match (findings.is_empty(), self.compared.is_empty()) {
-            (false, _) => format!(
-                "\n\nOpening the new cluster GIVES UP all that came after block {height}:\n  {}",
-                findings.join("\n  ")
-            ),
-            (true, false) => {
-                format!("\n\nNo later request is in {}.", self.compared.join(", or in "))
-            }
-            (true, true) => format!(
-                "\n\nNo old disk, other archive or running voter was found, so nothing shows what came after block \
-                 {height}. If a disk is left on an old replica's machine, it may hold more."
-            ),
+        let (findings, height, mut text) = (self.findings(), self.end.height, String::new());
+        if !self.compared.is_empty() {
+            text += &format!("\n\nNo later request is in {}.", self.compared.join(", or in "));
         }
+        if !self.unseen.is_empty() {
+            text += &format!(
+                "\n\nNothing was found of the old {}. A disk that is left on another machine may hold more \
+                 than block {height}.",
+                name_replicas(&self.unseen)
+            );
+        }
+        if !findings.is_empty() {
+            text += &format!(
+                "\n\nOpening the new cluster GIVES UP all that came after block {height}:"
+            );
+            text.extend(findings.iter().map(|it| format!("\n  {it}")));
+        }
+        text
     }
 }
 
@@ -172,17 +181,33 @@ fn search_archive(name: &str, keys: ClusterKeys, end: &Header) -> Result<Later> 
     Ok(Later::default())
 }
 
-/// `None` if no replica of the old cluster answers at that voter's address.
-async fn search_voter(
+/// Asks the voters and observers of the profile, and those of any later epoch that one of them proves.
+async fn search_replicas(
     old: &Connection,
-    profile: &Profile,
+    profile: Profile,
+    end: &Header,
+) -> Vec<(ReplicaId, Result<Later>)> {
+    let certificate = fs::read_to_string(old.layout().certificate(MemberId::OPERATOR)).ok();
+    let certificate = certificate.as_deref();
+    let profile = refresh_profile(&profile, certificate).await.unwrap_or(profile);
+    let search =
+        async |id| Some((id, search_replica(old, (&profile, certificate), id, end).await?));
+    join_all(profile.all_replicas().ids().iter().map(search)).await.into_iter().flatten().collect()
+}
+
+/// `None` if no replica of the old cluster is at that address.
+async fn search_replica(
+    old: &Connection,
+    (profile, certificate): (&Profile, Option<&str>),
     id: ReplicaId,
     end: &Header,
 ) -> Option<Result<Later>> {
-    let layout = old.layout();
-    let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
-    let ping =
-        timeout(PING_TIMEOUT, ping_replica(profile, certificate.as_deref(), id)).await.ok()?;
+    let (layout, address) = (old.layout(), profile.all_replicas()[id].address.clone());
+    timeout(PING_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
+    let ping = timeout(PING_TIMEOUT, ping_replica(profile, certificate, id)).await;
+    let Ok(ping) = ping else {
+        return Some(Err(anyhow!("its port is open, and it does not answer. It may be paused")));
+    };
     let reached = match ping {
         Ok(answer) if answer.cluster == end.cluster.0.0 => Some(Height(answer.final_height)),
         // It has shown a certificate of the old cluster, and wants one too.

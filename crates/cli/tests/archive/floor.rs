@@ -144,7 +144,7 @@ async fn the_floor_still_rises_after_the_operator_has_retired_its_old_clients() 
     let cluster = Cluster::launch(spec(1).set("storage.retention_mib=1")).await?;
     kestrel(&cluster, "member retire-clients 0 --first 1000 --last 999999999999").await?;
     let early = pay(&cluster, 1..=2).await?[1].height;
-    kestrel(&cluster, &once("--to a")).await?;
+    run(&cluster, &once("--to a")).await?.assert_says(1, "frees nothing");
     kestrel(&cluster, &giving_up_below(early)).await?;
     assert_eq!(floor(&cluster).await?, early);
     let late = pay(&cluster, 3..=3).await?[0];

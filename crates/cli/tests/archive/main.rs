@@ -130,7 +130,8 @@ fn giving_up_below(height: Height) -> String {
 
 /// Restores an archive that ends where its own status says.
 async fn restore(cluster: &Cluster, archive: &str, options: &str) -> Result<Value> {
-    let end = &kestrel(cluster, &format!("archive status --from {archive}")).await?["height"];
+    let status = run(cluster, &format!("archive status --json --from {archive}")).await?;
+    let end = &serde_json::from_str::<Value>(&status.out)?["height"];
     kestrel(cluster, &format!("restore {archive} --ends-at {end} {options}")).await
 }
 

@@ -18,7 +18,8 @@ async fn an_audit_agrees_with_a_backups_and_notices_each_damaged_or_missing_obje
     let status = kestrel(&cluster, "archive status --from a").await?;
     assert_eq!(status["snapshots"].as_array().map(Vec::len), Some(4));
     let audit = kestrel(&cluster, "audit a --jobs 3").await?;
-    assert_eq!((&audit["executed_after"], &audit["requests"]), (&json!(0), &json!(60)));
+    // The archiver's mark is a request too.
+    assert_eq!((&audit["executed_after"], &audit["requests"]), (&json!(0), &json!(61)));
     assert_eq!(audit, kestrel(&cluster, "audit a --jobs 1").await?);
     assert_eq!(audit["state"], kestrel(&cluster, "audit a --from-snapshot").await?["state"]);
     let height = Height(audit["height"].as_u64().context("it has no height")?);

@@ -382,11 +382,12 @@ fn a_cluster_that_was_never_started_is_bootstrapped_afterwards() -> Result<()> {
 #[test]
 fn an_old_backup_and_its_increment_are_audited_and_restored() -> Result<()> {
     let mut fixture = Fixture::unpack("stopped")?;
-    assert_eq!(fixture.run("audit ../full ../increment")?["executed_after"], 0);
+    let audit = fixture.run("audit ../full ../increment")?;
+    assert_eq!(audit["executed_after"], 0);
     assert_ne!(fixture.run("audit ../increment --from-snapshot")?["executed_after"], 0);
     let port = fixture.ports.addresses(ReplicaId(0)).peers.port();
     fixture.run(&format!(
-        "restore ../full ../increment --dir ../new --replicas 3 --base-port {port}"
+        "restore ../full ../increment --dir ../new --replicas 3 --base-port {port} --give-up-after {}", audit["height"]
     ))?;
     let cluster = fixture.path(".").canonicalize()?;
     for key in (1..=4).map(|member| format!("keys/member-{member}.key")) {
