@@ -21,12 +21,16 @@ import tempfile
 import threading
 import time
 import urllib.request
+import uuid
 from pathlib import Path
 
 KESTREL = THIS_BUILD = Path("target/release/kestrel").resolve()
 HERE = Path(__file__).parent
 PORT = int(os.environ.get("PORT", 11000))
 RULES = os.environ.get("RULES")  # Those of a new ledger, if they are not to be the newest.
+TRIAL_RULES = "9999"  # They refuse an amount of 1, and their table of ids is small enough to fill.
+TRIAL_ID_ROWS = 1024
+PAYMENT_LEAD_S = 15
 PATIENCE_S = 60
 PASSING = ("overloaded", "catching_up", "stalled")
 signal.signal(signal.SIGTERM, lambda *_: exit(143))
@@ -36,7 +40,7 @@ class Cluster:
     def __init__(self, replicas=7, port=PORT, sets=(), accounts=5, init=(), signed: bool = False):
         self.home = Path(tempfile.mkdtemp())
         self.dir, self.port, self.replicas, self.running = self.home / "cluster", port, replicas, {}
-        self.sets = list(sets)
+        self.sets = list(sets) + ["execution.trial_rules=true"] * (RULES == TRIAL_RULES)
         self.token = 0  # The checked token of the last answer.
         self.memory = Path(tempfile.mkdtemp(dir="/dev/shm"))  # A boot marker is believed only on a tmpfs.
         atexit.register(self.end)
@@ -45,7 +49,7 @@ class Cluster:
         init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
         init += ["--no-total"] if KESTREL == THIS_BUILD and "--total" not in init else []
         init += [] if signed else ["--bearer-only"]
-        init += ["--rules", RULES] if RULES else []
+        init += ["--rules", RULES] if RULES and RULES != TRIAL_RULES else []
         subprocess.run(
             [KESTREL, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
         )
@@ -64,7 +68,46 @@ class Cluster:
             raise
         assert not is_restored or self.cli("open", "--dir", self.dir)[0] == 0
         assert self.ready(*range(self.replicas)), "the new cluster does not serve"
+        if RULES == TRIAL_RULES and not is_restored:
+            self.activate_the_trial_rules()
         return self
+
+    def activate_the_trial_rules(self):
+        """A replica whose heartbeat is late counts as down, so the operator may have to ask again."""
+        deadline = time.time() + PATIENCE_S
+        while True:
+            command, order = ["rules", "activate", TRIAL_RULES], self.home / f"{uuid.uuid4()}.order"
+            if approvers := sorted(self.dir.glob("approvers/approver-*.key")):
+                assert self.cli(*command, "--propose", order)[0] == 0
+                for key in approvers:
+                    self.cli("order", "approve", order, "--key", key)
+                command = ["order", "submit", order]
+            code, said = self.cli(*command)
+            if code == 0:
+                return
+            assert time.time() < deadline, said
+
+    def fill_the_table_of_ids(self):
+        """Has a ledger of the trial rules forget every id so far. Member 9 pays from 901 to 902.
+
+        A signed payment is mistimed unless it is 15 s younger than all that the table forgets, so those cost time.
+        """
+        from kestrel import Client, Profile, Transfer, Unknown  # Some cases load another release's client, or fork.
+
+        key, deadline = self.key(9).read_text(), time.time() + PATIENCE_S
+        payments = [(uuid.uuid4(), Transfer(901, 902, 2)) for _ in range(TRIAL_ID_ROWS)]
+        with Client(Profile.load(self.dir / "cluster.toml"), key, deadline_s=PATIENCE_S) as bank:
+            since = self.newest_height()
+            while payments:
+                ends = bank.pay_batch(payments, since=since)
+                assert all(isinstance(it, Unknown) or it.settled for it in ends) and time.time() < deadline, ends
+                payments = [it for it, end in zip(payments, ends, strict=True) if isinstance(end, Unknown)]
+                time.sleep(bool(payments))
+        if RULES == TRIAL_RULES and key.startswith("kestrel-signing_"):
+            time.sleep(PAYMENT_LEAD_S + 2)
+
+    def newest_height(self):
+        return int(json.loads(self.cli("floor", "show", "--json")[1])["newest"])
 
     def recover(self, *options, stay_closed=False):
         """Runs `kestrel recover` as it advises, and then `kestrel open` unless the cluster is to stay closed."""
