@@ -78,20 +78,12 @@ impl Survey {
         let path = |config: &Config| fs::canonicalize(&config.data_dir).ok();
         let beside =
             Vec::from_iter(disks(&layout, &end).filter(|it| path(it) != disk.and_then(path)));
-        let mut read = Vec::new();
+        let mut seen = Vec::new();
         for config in beside.iter().chain(disk) {
             // An empty directory is a disk that is lost, or was never used.
             if fs::read_dir(&config.data_dir).map_or(true, |mut files| files.next().is_some()) {
                 survey.note(config.data_dir.display().to_string(), search_disk(config, &end));
-                read.push(config.id);
-            }
-        }
-        for settings in layout.configs() {
-            let data = settings.with_file_name("data");
-            if let Err(error) = Config::load(&settings, &[])
-                && data.is_dir()
-            {
-                survey.note(data.display().to_string(), Err(error.into()));
+                seen.push(config.id);
             }
         }
         for name in archives {
@@ -100,13 +92,22 @@ impl Survey {
                 search_archive(&name, profile.keys(), &end),
             );
         }
-        let mut unseen = profile.voters().ids();
-        read.into_iter().for_each(|id| _ = unseen.remove(id));
+        let voters = profile.voters().ids();
         for (id, searched) in block_on(async { Ok(search_replicas(old, profile, &end).await) })? {
-            unseen.remove(id);
+            seen.push(id);
             survey.note(format!("the running replica {id}"), searched);
         }
-        survey.unseen = unseen.iter().collect();
+        for settings in
+            layout.configs().filter(|it| seen.iter().all(|id| layout.config(*id) != *it))
+        {
+            let data = settings.with_file_name("data");
+            if let Err(error) = Config::load(&settings, &[])
+                && data.is_dir()
+            {
+                survey.note(data.display().to_string(), Err(error.into()));
+            }
+        }
+        survey.unseen = voters.iter().filter(|id| !seen.contains(id)).collect();
         Ok(survey)
     }
 

@@ -6,7 +6,7 @@ use super::*;
 async fn copying_a_restored_cluster_over_the_old_one_loses_neither_history() -> Result<()> {
     let cluster = Cluster::launch(spec(7).set("storage.snapshot_interval_blocks=20")).await?;
     let (dir, mut paid) = (cluster.dir(), pay_a_while(&cluster).await?);
-    kestrel_json(&dir, "backup --out backup --profile cluster.toml")?;
+    let end = kestrel_json(&dir, "backup --out backup --profile cluster.toml")?["height"].clone();
     pay_a_while(&cluster).await?;
     cluster.ids().for_each(|id| cluster.kill(id));
     let files = |id, name| fingerprints(&cluster.replica_dir(id).join(name), &["log-", "history-"]);
@@ -18,7 +18,9 @@ async fn copying_a_restored_cluster_over_the_old_one_loses_neither_history() -> 
     let ports = Vec::from_iter(ports).join(",");
     kestrel_json(
         &dir,
-        &format!("restore backup --profile cluster.toml --dir new --ports {ports}"),
+        &format!(
+            "restore backup --profile cluster.toml --dir new --ports {ports} --give-up-after {end}"
+        ),
     )?;
     sh(&dir, "cp -a new/replica-* new/cluster.toml new/keys .")?;
     let mut last_words = Vec::new();

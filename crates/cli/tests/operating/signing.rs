@@ -284,7 +284,7 @@ async fn a_ledger_of_bearer_keys_goes_on_until_its_operator_requires_signatures(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders() -> Result<()> {
     let cluster = launch(1).await?;
-    run(&cluster, "backup --out older")?;
+    let older = run(&cluster, "backup --out older")?["height"].clone();
     run(&cluster, PAY)?;
     run(&cluster, "backup --out copy")?;
     order(&cluster, "account issue 20 --amount 100 --reference in-1")?;
@@ -292,7 +292,7 @@ async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders
 
     let at = cluster.addresses(ReplicaId(0));
     let ports = [at.peers, at.clients, at.admin].map(|it| it.port().to_string()).join(",");
-    let restore = |backup| format!("restore {backup} --dir new --replicas 1 --ports {ports}");
+    let restore = |backup: &str| format!("restore {backup} --dir new --replicas 1 --ports {ports}");
     assert_fails(&cluster, &restore("copy"), "takes an order");
     run(&cluster, &restore("copy --propose restore.json"))?;
     approve(&cluster, "restore.json", 1)?;
@@ -300,7 +300,7 @@ async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders
     approve(&cluster, "restore.json", 2)?;
     assert_fails(
         &cluster,
-        &restore("older --order restore.json"),
+        &restore(&format!("older --give-up-after {older} --order restore.json")),
         "not for a restore of this backup",
     );
     run(&cluster, &restore("copy --order restore.json"))?;
