@@ -48,7 +48,7 @@ The argument says that what is left is the same in two histories, so that one ch
 |---|---|---|
 | A thief sends what the key's holder sends. | Bound what the holder may send. | It stands, but the harm was not bounded by it. A stolen archiver's key could delete a payment that was seconds old. It now deletes only what the replicas would not have kept. |
 | Two majorities may share only one replica. | Demand five of seven. Two quorums then share three, but only two replicas may be down. | It stands as the price of surviving three lost sites. It is a choice, and no impossibility. |
-| Replicas that all compute a wrong result agree. | Execute the blocks again with another release. | It stands while every program shares the bug. Once a sound release exists, an archiver or `kestrel audit` finds the block. A replica does not, because its start executes only the blocks above its snapshot, which is a choice of cost. `status` now says when the ledger shows no archiver. |
+| Replicas that all compute a wrong result agree. | Execute the blocks again with another release. | It stands while every program shares the bug. Once a sound release exists, an archiver finds the block, and so does `kestrel backup`, which failed at it when that was tried. A replica does not, because its start executes only the blocks above its snapshot, which is a choice of cost. `status` now says when the ledger shows no archiver. |
 
 ## Cost
 
