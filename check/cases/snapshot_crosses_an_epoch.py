@@ -23,7 +23,7 @@ run, ask, gained = desk.run, desk.ask, desk.gained
 shutil.copy(desk.dir / "cluster.toml", "founding.toml")
 paid, offered = uuid.uuid4(), uuid.uuid4()
 Path("wages.csv").write_text("from,to,amount\n101,401,0.02\n101,401,0.03\n")
-wages = f"file send wages.csv --message-id a {PATIENT}"
+wages = f"file send wages.csv --message-id a --total 0.05 {PATIENT}"
 dated_wages = f"{wages} --created {datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"
 repeated = [
     f"transfer --from 101 --to 201 --amount 1000 --id {paid} --client 9 --seq 1",
@@ -89,8 +89,8 @@ ask(f"offer accept {offered} --payer 1", 2)
 assert ask(repeated[2], 1, exits=5)["verdict"] == "too_old"
 assert "order-9" in str(ask(f"receipt {place(ask('hold confirm 1', 1))}", 2))
 ask("day close 2020-01-01", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 411", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 410")
+ask("day settle 2020-01-01 --member 1 --paid 411 --move-no-balance", exits=3)
+ask("day settle 2020-01-01 --member 1 --paid 410 --move-no-balance")
 assert [gained(it) for it in (201, 202, 203, 204, 205, 301, 401)] == [400, 5, 70, 40, 4, 50, 5]
 
 assert "cannot rise" in run(archive, exits=1)

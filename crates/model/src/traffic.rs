@@ -95,6 +95,8 @@ pub struct Traffic {
     offers: Vec<(MemberId, PaymentId, MemberId)>,
     /// The last retirement, which is sometimes repeated.
     retirement: Option<Admin>,
+    /// Below this height, one voter lacks rules 4.
+    pub upgraded_at: Height,
 }
 
 impl Traffic {
@@ -110,6 +112,7 @@ impl Traffic {
             holds: Vec::new(),
             offers: Vec::new(),
             retirement: None,
+            upgraded_at: Height(0),
         }
     }
 
@@ -158,12 +161,15 @@ impl Traffic {
             .filter(|_| self.shape.others_share > 0.0);
         let days = crate::day_traffic::batch(height, self.now);
         let days = (self.shape.others_share > 0.0).then_some(days);
+        let models =
+            days.is_some().then(|| crate::day_traffic::batch_of_models(height, self.now, MEMBERS));
         let batches: Vec<_> = days
             .into_iter()
             .chain((0..batches).map(|_| self.batch()))
             .chain(returns)
             .chain(queries)
             .chain(signed)
+            .chain(models)
             .collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,
@@ -178,16 +184,22 @@ impl Traffic {
                 *bytes[32..].choose_mut(&mut self.random).expect("not empty") = self.random.random()
             }
             // Damage could name rules that nobody knows, so only sound blocks attest any.
-            2..8 => return attested_block(height, Timestamp(time), &self.support(), &batches),
+            2..8 => {
+                return attested_block(height, Timestamp(time), &self.support(height), &batches);
+            }
             _ => {}
         }
         Block { id, bytes: bytes.into() }
     }
 
-    fn support(&mut self) -> Support {
+    fn support(&mut self, height: Height) -> Support {
         let (old, new) = (Some(RulesSet::RELEASED), Some(RulesSet::KNOWN));
         let one = |_| [None, old, new, new, new, new, new, new][self.random.random_range(0..8)];
-        Support((0..3).map(one).collect())
+        let mut sets = Vec::from_iter((0..3).map(one));
+        if height < self.upgraded_at {
+            sets[0] = Some(RulesSet { newest: RulesVersion::V3, has_trial: false });
+        }
+        Support(sets)
     }
 
     fn batch(&mut self) -> Batch {

@@ -1,6 +1,6 @@
 # After a blackout, one broken link stalled all seven
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ Such a roll call takes about 2 s longer than in 0.2.0. If the leader alone holds
 
 The leader asked only those who called the roll, so it never asked a holder that it reached and that called none. Once its own round is overdue, it now also asks the live peer with the best log: `leader_never_asks_the_holder_that_it_reaches.py`.
 
-The stall remains while every caller runs 0.2.0, which passes nothing on. `blackout_with_a_broken_link_stalls_a_half_upgraded_cluster.py` is expected to fail.
+The stall remained while every caller ran 0.2.0, which passes nothing on. That release [no longer runs beside this one](../../decisions/end-of-rules-2.md).

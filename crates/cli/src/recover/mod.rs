@@ -96,7 +96,6 @@ pub(crate) struct Args {
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<uncertified::NamedKey>,
     /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` in --dir lists.
-    /// Before rules 3, this gives up the first block that holds one, and all after it.
     #[arg(long, conflicts_with = "keep")]
     cut: bool,
     /// Execute the uncertified requests of the revoked keys all the same.
@@ -237,9 +236,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             text +=
                 &format!("\n\nThe closed cluster may honour no key of the operator's: {error:#}.");
         }
-        replicas
-            .report_lost_revocations(&layout, args.key.as_deref(), &mut summary, &mut text)
-            .await;
+        replicas.report_lost_revocations(&layout, &mut summary, &mut text).await;
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -273,6 +270,12 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
         "a revoked key has uncertified requests ({}), so {effect}. Run this command again, and add --cut or \
          --keep. Only a key that `revocations` does not list needs --revoked\n\n{}",
         revocations::name(&Vec::from_iter(uncertified.revoked.iter().map(|(key, _)| *key))),
+        uncertified.text(best, true).trim_end()
+    );
+    let others = uncertified.cut_after().map_or(0, |kept| uncertified.others_after(kept));
+    ensure!(
+        !args.cut || others == 0 || best.rules.can_cut_by_key(),
+        "this ledger is on rules 2, whose cut cannot keep other keys' requests, so {effect}\n\n{}",
         uncertified.text(best, true).trim_end()
     );
     Ok(())
@@ -384,7 +387,7 @@ impl Replicas {
             incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
             cut_through: cut_after.map(|_| best.log_end),
             read_after: None,
-            cut_only: (cut_after.is_some() && best.can_cut_by_key).then_some(revoked),
+            cut_only: (cut_after.is_some() && best.rules.can_cut_by_key()).then_some(revoked),
         })
     }
 
@@ -589,7 +592,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         },
         final_term: header.term,
         final_epoch: header.epoch,
-        can_cut_by_key: header.next_rules.can_cut_by_key(),
+        rules: header.next_rules,
         final_height: header.height,
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,

@@ -284,26 +284,32 @@ async fn a_ledger_of_bearer_keys_goes_on_until_its_operator_requires_signatures(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders() -> Result<()> {
     let cluster = launch(1).await?;
-    let older = run(&cluster, "backup --out older")?["height"].clone();
+    let back_up = |name: &str| {
+        let end = run(&cluster, &format!("backup --out {name}"))?["height"].clone();
+        anyhow::Ok(format!("{name} --give-up-after {end}"))
+    };
+    let older = back_up("older")?;
     run(&cluster, PAY)?;
-    run(&cluster, "backup --out copy")?;
+    let copy = back_up("copy")?;
     order(&cluster, "account issue 20 --amount 100 --reference in-1")?;
     cluster.kill(ReplicaId(0));
 
     let at = cluster.addresses(ReplicaId(0));
     let ports = [at.peers, at.clients, at.admin].map(|it| it.port().to_string()).join(",");
-    let restore = |backup: &str| format!("restore {backup} --dir new --replicas 1 --ports {ports}");
-    assert_fails(&cluster, &restore("copy"), "takes an order");
-    run(&cluster, &restore("copy --propose restore.json"))?;
+    let restore = |backup: &str, options: &str| {
+        format!("restore {backup}{options} --dir new --replicas 1 --ports {ports}")
+    };
+    assert_fails(&cluster, &restore(&copy, ""), "takes an order");
+    run(&cluster, &restore(&copy, " --propose restore.json"))?;
     approve(&cluster, "restore.json", 1)?;
-    assert_fails(&cluster, &restore("copy --order restore.json"), "1 of 2 approvals");
+    assert_fails(&cluster, &restore(&copy, " --order restore.json"), "1 of 2 approvals");
     approve(&cluster, "restore.json", 2)?;
     assert_fails(
         &cluster,
-        &restore(&format!("older --give-up-after {older} --order restore.json")),
+        &restore(&older, " --order restore.json"),
         "not for a restore of this backup",
     );
-    run(&cluster, &restore("copy --order restore.json"))?;
+    run(&cluster, &restore(&copy, " --order restore.json"))?;
     sh(&cluster.dir(), "rm -r replica-0 && cp -r new/. .")?;
     cluster.start(ReplicaId(0))?;
     kestrel_json(&cluster.dir(), "bootstrap --dir new")?;

@@ -4,7 +4,7 @@ use kestrel_ledger::Ledger;
 use kestrel_model::attested_block;
 use kestrel_types::*;
 
-use crate::{SMALL, start};
+use crate::{SMALL, start, start_under};
 
 const OLD: RulesVersion = RulesVersion::NEWEST;
 const NEW: RulesVersion = RulesVersion::TRIAL;
@@ -64,6 +64,32 @@ fn new_rules_start_with_the_block_after_their_activation() {
 }
 
 #[test]
+fn rules_2_end_once_every_voter_can_run_rules_4() {
+    let set = |newest, has_trial| Some(RulesSet { newest: RulesVersion(newest), has_trial });
+    let (previous, this) = (set(3, false), set(4, false));
+    for (rules, support, activates, expected) in [
+        (2, vec![this, this, this], None, 3),
+        (2, vec![this, this, set(5, false)], None, 3),
+        (2, vec![this, this, this], Some(3), 3),
+        (2, vec![this, this, this], Some(4), 4),
+        (2, vec![this, this, previous], None, 2),
+        (2, vec![this, this, set(3, true)], None, 2),
+        (2, vec![this, this, None], None, 2),
+        (2, vec![], None, 2),
+        (3, vec![this, this, this], None, 3),
+    ] {
+        let (mut ledger, support) =
+            (start_under(RulesVersion(rules), 0, SMALL, 1).1, Support(support));
+        let requests = Vec::from_iter(activates.map(|it| activate(RulesVersion(it))));
+        let block = attested_block(Height(1), Timestamp(0), &support, &[batch(0, &requests)]);
+        let executed = ledger.execute(&[block]).remove(0);
+        let Header { rules: own, next_rules, .. } = executed.header;
+        assert_eq!((own.0, next_rules.0), (rules, expected), "{support:?}");
+        assert!(executed.effects.iter().all(|it| *it == SETTLED));
+    }
+}
+
+#[test]
 fn no_block_is_executed_under_rules_that_are_too_new() {
     let unknown = RulesVersion(OLD.0 + 1);
     let (old, new) = (RulesSet::RELEASED, RulesSet::KNOWN);
@@ -109,4 +135,21 @@ fn a_block_says_what_it_did_not_read() {
 
     let torn = Block { bytes: block.bytes.slice(..50), ..block };
     assert_eq!(torn.open(OLD), Body { unread_bytes: 50, ..Body::default() });
+}
+
+/// A cut may drop the activation that a later batch needs.
+#[test]
+fn a_copy_holds_what_its_rules_read_and_a_batch_of_newer_rules_hides_no_other() {
+    let choose = Admin::SetSettlementModel { currency: Currency::EUR, model: SettlementModel::Net };
+    let batches = [batch(0, &[pay_one()]), batch(1, &[admin(choose)]), batch(2, &[pay_one()])];
+    let block = attested_block(Height(1), Timestamp(0), &Support::default(), &batches);
+    let read_copy = |made_under, read_under| {
+        let origin = (ClusterId::default(), made_under);
+        let bytes = block.copy_without(origin, &[], &[], &mut Default::default());
+        let body = Block { id: block.id, bytes }.open(read_under);
+        Vec::from_iter(body.requests().map(|(_, request)| request.seq.0))
+    };
+    assert_eq!(read_copy(RulesVersion::V4, RulesVersion::V4), [0, 1, 2]);
+    assert_eq!(read_copy(RulesVersion::V4, RulesVersion::V3), [0, 2]);
+    assert_eq!(read_copy(RulesVersion::V3, RulesVersion::V4), [0]);
 }
