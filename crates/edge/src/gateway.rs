@@ -82,6 +82,8 @@ pub struct Meters {
     pub lag: Lag,
     /// Those of a recent final state.
     pub globals: Arc<Mutex<Option<Globals>>>,
+    /// Whether that state shows an archiver's mark.
+    pub is_archived: Arc<Mutex<Option<bool>>>,
 }
 
 /// The settings that tell the archiver how much to leave on the replicas.
@@ -303,7 +305,8 @@ impl Gateway {
     }
 
     /// Keeps the ledger's globals for the replica's report.
-    pub(crate) fn note_globals(&self, globals: Globals) {
+    pub(crate) fn note_globals(&self, globals: Globals, is_archived: bool) {
+        *self.0.surroundings.meters.is_archived.lock() = Some(is_archived);
         *self.0.surroundings.meters.globals.lock() = Some(globals);
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Metrics {
     pub(crate) forgeries: Forgeries,
     /// That of a recent final state.
     pub(crate) globals: Arc<Mutex<Option<Globals>>>,
+    /// Whether that state shows an archiver's mark.
+    pub(crate) is_archived: Arc<Mutex<Option<bool>>>,
     answers: Family<Label, Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
@@ -70,6 +72,7 @@ impl Metrics {
             usage: Usage::default(),
             forgeries: Forgeries::new(),
             globals: Arc::default(),
+            is_archived: Arc::default(),
             answers: Family::default(),
             refusals: Family::default(),
             retries,
@@ -119,6 +122,7 @@ impl Metrics {
             usage: self.usage.clone(),
             lag: self.lag.clone(),
             globals: self.globals.clone(),
+            is_archived: self.is_archived.clone(),
         }
     }
 
