@@ -10,6 +10,7 @@ With --control all clocks are right.
 """
 
 import datetime
+import functools
 import sys
 import time
 
@@ -19,12 +20,16 @@ DAY_S = 86_400
 SKEW_S = 0 if "--control" in sys.argv else DAY_S
 if (left := -time.time() % DAY_S) < 50:
     time.sleep(left + 1)
-books, today, faults = Books(7).found(), datetime.date(*time.gmtime()[:3]), []
+# Until 10:00 UTC tomorrow has begun nowhere, and the ledger itself refuses its close.
+TO_NOON_S = max(0, DAY_S // 2 - int(time.time()) % DAY_S)
+books, today, faults = Books(7), datetime.date(*time.gmtime()[:3]), []
+books.start = functools.partial(books.start, skew_s=TO_NOON_S)
+books.found()
 
 
 def set_clock(skew_s):
     books.stop(6)
-    books.start(6, skew_s=skew_s)
+    books.start(6, skew_s=TO_NOON_S + skew_s)
     assert books.ready(6)
 
 
