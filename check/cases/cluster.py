@@ -254,6 +254,10 @@ class Cluster:
             i, "/v1/transfers", {"client": "1", "seq": str(seq), "from": "101", "to": "205", "amount": str(amount)}
         )
 
+    def key_for_archiver(self, options):
+        """No replica lets an archiver's key free blocks that are seconds old, so that takes the operator's."""
+        return self.keys / ("operator.key" if "--keep-days 0" in options else "archiver.key")
+
     def raising_floor(self, height=None):
         """The command that gives up every block below this height, or else all but the newest."""
         height = int(height or json.loads(self.cli("floor", "show", "--json", program=KESTREL)[1])["newest"])
