@@ -12,8 +12,8 @@ site = Site(replicas=1, signed=True).open()
 first, second = site.approved(GRANT), site.approved(GRANT)
 site.run(f"order submit {first} {PATIENT}")
 site.order(WITHDRAW)
-assert "the same change took effect" in site.run(f"order submit {second} {PATIENT}", exits=1)
-site.run(f"order submit {first} {PATIENT}")
+for order in first, second:
+    assert "the same change took effect" in site.run(f"order submit {order} {PATIENT}", exits=1)
 anew = site.approved(GRANT)
 site.next_height()
 if not IS_CONTROL:

@@ -15,7 +15,7 @@ use crate::{
 /// The most signatures on one order, and so the highest threshold.
 pub const APPROVALS_MAX: usize = 16;
 
-/// The operator's client numbers from which each order draws its own. They lie above the automatic ones of
+/// The operator's client numbers from which each order takes one. They lie above the automatic ones of
 /// any past day, which the operator may have retired, and are exact in any JSON reader.
 pub const ORDER_CLIENTS: Range<u64> = 1 << 52..1 << 53;
 

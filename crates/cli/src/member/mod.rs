@@ -35,8 +35,8 @@ mod roster;
 mod roster_order;
 mod rules;
 pub(crate) mod session;
+mod setting;
 mod state;
-mod twin_order;
 mod unanswered;
 mod withdraw;
 

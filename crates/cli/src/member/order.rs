@@ -20,7 +20,7 @@ use super::{
     request_key::Key,
     roster::Leeway,
     session::{Connection, Session},
-    twin_order,
+    setting,
 };
 use crate::{
     output::{note, show},
@@ -160,18 +160,24 @@ async fn submit(
         Ok(decisions)
     };
     let (mut result, mut earlier) = (session.wait("the order", look_up()).await, None);
-    if result.as_ref().is_ok_and(|known| known.len() < requests.len()) {
-        let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
-        ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");
-        ensure!(approval.expires >= expiry(0), "nothing was sent: the order has expired");
-        match twin_order::place(session, client, &requests).await {
-            Ok(None) => {}
-            Ok(Some(Place { height, index })) => bail!(
-                "nothing was sent: the same change took effect at {height}:{index}, after this order was \
-                 proposed. To make it once more, propose it again"
+    if let Ok(known) = &result
+        && known.len() == requests.len()
+        && known.iter().all(|it| it.outcome == Outcome::Settled)
+    {
+        // That may have been an equal proposal, and this one may be meant to undo a change that came between.
+        let Place { height, index } = known[0].place;
+        match session.wait("the setting", setting::has_changed(&session.client, &requests)).await {
+            Ok(false) => {}
+            Ok(true) => bail!(
+                "nothing was sent: the same change took effect at {height}:{index}, and the setting has been \
+                 changed since. To make it once more, propose it again"
             ),
             Err(error) => return report(0, Err(error), None),
         }
+    } else if result.as_ref().is_ok_and(|known| known.len() < requests.len()) {
+        let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
+        ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");
+        ensure!(approval.expires >= expiry(0), "nothing was sent: the order has expired");
         let first = &requests[0].operation;
         earlier = earlier_funding(session, first.payment_id(), first.is_issue()).await;
         for Request { operation, .. } in &requests {

@@ -9,7 +9,7 @@ use kestrel_types::{
 };
 use serde_json::json;
 
-use super::{number::Numbering, order_file::OrderFile, session::Session, twin_order};
+use super::{number::Numbering, order_file::OrderFile, session::Session, setting};
 use crate::warrant::expiry;
 
 /// The options of a command that may need approvals.
@@ -22,6 +22,10 @@ pub(crate) struct Proposal {
     /// For how many hours the order can be submitted.
     #[arg(long, global = true, default_value_t = 72, value_name = "HOURS")]
     valid_hours: u16,
+    /// Have this order take effect besides an equal one that is still open. Otherwise equal proposals of a
+    /// setting are one order.
+    #[arg(long, global = true, requires = "propose")]
+    again: bool,
 }
 
 /// A note for an issue or a withdrawal whose id is already used, since its answer will be that of the first.
@@ -158,12 +162,14 @@ impl Proposal {
         let path = self.propose.as_ref().expect("a proposal is wanted");
         ensure!(!path.exists(), "{} exists: name a new file", path.display());
         let needed = operator(session).await?.policy.approvals;
-        let Seq(first) = twin_order::first_number(session, &commands).await?;
+        let numbers = setting::shared_numbers(&session.client, &commands);
+        let shared = if self.again { None } else { session.wait("its number", numbers).await? };
+        let (client, Seq(first)) = shared.unwrap_or((rand::random_range(ORDER_CLIENTS), Seq(1)));
         let request = |(seq, operation)| Request { seq: Seq(seq), operation };
         let file = OrderFile {
             cluster: session.client.cluster(),
             timeline: session.client.timeline(),
-            client: rand::random_range(ORDER_CLIENTS),
+            client,
             requests: (first..).zip(commands).map(request).collect(),
             approval: Approval { expires: expiry(self.valid_hours), signatures: Vec::new() },
         };
