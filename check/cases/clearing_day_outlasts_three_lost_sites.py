@@ -5,7 +5,6 @@ Files are cut short by kills, and sent again through the new voters. Those must 
 funding from a history that they copied.
 """
 
-import json
 import os
 import re
 import shutil
@@ -18,7 +17,7 @@ from pathlib import Path
 
 from cluster import PATIENCE_S, Cluster
 
-ROWS, OPENING = 20_000, 100_000_000
+ROWS, TOTAL, OPENING = 20_000, "200.00", 100_000_000
 PATIENT = f"--deadline-ms {PATIENCE_S * 1_000}"
 cluster = Cluster(signed=True).found()
 os.chdir(cluster.home)
@@ -53,10 +52,10 @@ keep_receipt(run(f"transfer --from 101 --to 201 --amount 1000 --id {payment} {PA
 order(funding)
 for seconds in 0.15, 0.25, 0.35, 0.5:
     with suppress(subprocess.TimeoutExpired):
-        cluster.cli("file", "send", "wages.csv", "--message-id", "a", member=1, seconds=seconds)
+        cluster.cli("file", "send", "wages.csv", "--message-id", "a", "--total", TOTAL, member=1, seconds=seconds)
 
 with ThreadPoolExecutor(6) as pool:
-    sending = pool.submit(run, f"file send wages.csv --message-id b {PATIENT}", 1)
+    sending = pool.submit(run, f"file send wages.csv --message-id b --total {TOTAL} {PATIENT}", 1)
     time.sleep(0.2)
     cluster.stop(0, 1, 2)
     sending.result()
@@ -68,7 +67,7 @@ with ThreadPoolExecutor(6) as pool:
         shutil.move(f"{i}.key", cluster.dir / f"replica-{i}/signing.key")
     cluster.start(*keys)
     assert cluster.ready(*keys)
-    sending = pool.submit(run, f"file send wages.csv --message-id c {PATIENT}", 1)
+    sending = pool.submit(run, f"file send wages.csv --message-id c --total {TOTAL} {PATIENT}", 1)
     closing = pool.submit(run, f"day close 2020-01-01 {PATIENT}")
     order(change := f"roster change --promote 7,8,9 --drop 0,1,2 --timeout {PATIENCE_S}")
     run(change)
@@ -76,7 +75,7 @@ with ThreadPoolExecutor(6) as pool:
     closing.result()
     cluster.stop(3, 4, 5)
     for name in "abc":
-        run(f"file send wages.csv --message-id {name} --profile founding.toml {PATIENT}", 1)
+        run(f"file send wages.csv --message-id {name} --total {TOTAL} --profile founding.toml {PATIENT}", 1)
     giving_back = f"return {payment} --amount 300 --reason FOCR {PATIENT}".split()
     assert sorted(pool.map(lambda _: cluster.cli(*giving_back, member=2)[0], range(6))) == [0, 0, 0, 3, 3, 3]
 
@@ -99,7 +98,7 @@ run("audit backup --profile offline.toml")
 
 run(numbered := f"transfer --from 101 --to 401 --amount 5 --id {uuid.uuid4()} --client 9 --seq 1", 1)
 run("transfer --from 101 --to 102 --amount 5", 1)
-run(f"floor raise --yes --to {json.loads(run('floor show --json'))['newest']}")
+run(cluster.raising_floor())
 cluster.cli(*numbered.split(), member=1)
 assert gained(401) == 5
 print("Everything was paid once.")

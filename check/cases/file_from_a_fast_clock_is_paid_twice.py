@@ -1,5 +1,5 @@
 # Verdict: holds (P188)
-# Verdict under rules 2: holds (P188)
+# Verdict under rules 9999: holds (P188)
 """A member whose clock is an hour ahead dates a file by it, pays it, and sends it again once it is past retention.
 
 Promised (docs/files.md): a file that is sent again with the same `--created` pays nothing twice.
@@ -17,7 +17,7 @@ desk = Desk(replicas=1).open()
 os.environ |= {"LD_PRELOAD": desk.library("skew"), "SKEW_S": "3600"}
 Path("wages.csv").write_text("from,to,amount\n101,201,0.07\n")
 created = f"{datetime.now(UTC) + timedelta(minutes=59):%Y-%m-%dT%H:%M:%SZ}"
-send = f"file send wages.csv --message-id a --created {created} {PATIENT}"
+send = f"file send wages.csv --message-id a --total 0.07 --created {created} {PATIENT}"
 code, said = desk.attempt(send, 1)
 if code == 0:
     desk.forget_history(desk.next_height())

@@ -31,7 +31,8 @@ impl RulesVersion {
     pub const NEWEST: Self = Self::V4;
 
     /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, except
-    /// that a transfer of one minor unit is refused. A replica runs them only if configured to.
+    /// that a transfer of one minor unit is refused, and that the table of payment ids is full at
+    /// 1,024 rows. A replica runs them only if configured to.
     pub const TRIAL: Self = Self(9999);
 }
 
@@ -114,6 +115,15 @@ impl Support {
         let mut counted = replicas.filter(|(_, id)| !without.contains(id));
         counted.clone().count() >= quorum(self.0.len())
             && counted.all(|(set, _)| set.is_some_and(|set| set.contains(rules)))
+    }
+
+    /// The oldest rules that may follow a block of `rules` with this list.
+    ///
+    /// Rules 2 end by themselves once every voter can run rules 4. No release before 0.4.0 could
+    /// attest that, so the blocks that those have certified keep their results.
+    pub fn rules_after(&self, rules: RulesVersion) -> RulesVersion {
+        let has_ended = rules == RulesVersion::V2 && self.allows(RulesVersion::V4, &[]);
+        if has_ended { RulesVersion::V3 } else { rules }
     }
 }
 
