@@ -1,4 +1,4 @@
-# Verdict: fails (P131)
+# Verdict: holds (P131)
 """The operator's program of 0.3.0 records a settlement in a currency that has since been given a settlement model.
 
 Promised (docs/versions.md): an old operation gets no refusal that older clients cannot read. The ledger has refused
