@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_api::pb;
-use kestrel_types::{Admin, Answer, Digest, Height, MemberId, Operation, Outcome, Request};
+use kestrel_types::{Admin, Answer, Digest, Height, MemberId, Operation, Outcome, Request, Seq};
 
 use crate::{
     Client, Error,
@@ -65,6 +65,17 @@ impl Client {
         Err(Error::Retired)
     }
 
+    /// Makes the ledger show that it has an archive, unless this key has done so before.
+    pub async fn mark_archived(&self) -> Result<(), Error> {
+        let client = self.identity().archive_mark(self.cluster()).number;
+        if self.next_seq(client).await? == Seq(1) {
+            // No floor is that low, so all rules refuse the command, which only uses up its number.
+            let refused = Admin::SetFloor { height: Height(0), parent: Digest::default() };
+            self.submit_next(client, &Operation::Admin(refused.into())).await?;
+        }
+        Ok(())
+    }
+
     /// Sends an operation that may be repeated, under the client's next sequence number.
     async fn submit_next(&self, client: u64, operation: &Operation) -> Result<Outcome, Error> {
         for _ in 0..ATTEMPTS_MAX {
@@ -78,6 +89,7 @@ impl Client {
                 signature: self.0.shared.signer.sign(timeline, client, &[request]),
                 approval: None,
                 since: None,
+                since_time_us: None,
             };
             let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
             let answer = sent.await?.answers.pop().ok_or(Error::Malformed("it has no answer"))?;

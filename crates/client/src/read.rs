@@ -250,8 +250,7 @@ impl Client {
         self.used_below(number, even_if_retired, None).await
     }
 
-    /// Likewise, with every range that was used by the answer's height, retired or not. The answer is
-    /// truncated only if a replica of release 0.2.0 could not give the rest.
+    /// Likewise, with every range that was used by the answer's height, retired or not.
     pub(crate) async fn all_used(&self, number: u64) -> Result<pb::GetClientResponse, Error> {
         let mut all = self.used(number, true).await?;
         while let Some(end) = all.used.first().map(|it| it.first).filter(|_| all.truncated()) {
@@ -260,7 +259,8 @@ impl Client {
                 all = self.used(number, true).await?;
                 continue;
             }
-            let Some(highest) = page.used.last().filter(|it| it.first < end) else { break };
+            let highest = page.used.last().filter(|it| it.first < end);
+            let highest = highest.ok_or(Invalid("a page of used numbers is not below the last"))?;
             // It may have grown into higher ranges meanwhile.
             let joined = all.used.partition_point(|it| it.first <= highest.last);
             all.used.splice(..joined, page.used);

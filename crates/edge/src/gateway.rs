@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::FutureExt;
 use kestrel_admission::{AdmissionControl, Offer, Quota, Refusal, turned_away};
 use kestrel_api::Problem;
 use kestrel_ledger::FinalState;
@@ -18,7 +19,7 @@ use kestrel_net::{
     identity::Identity,
     usage::{Party, Resource, Usage},
 };
-use kestrel_replica::{CallId, Freshness, Listener, Retry, Status, Submission};
+use kestrel_replica::{CallId, Freshness, Listener, NamedSince, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{
     Batch, ClusterId, ClusterKeys, Finality, Globals, Height, MemberId, ReplicaRole,
@@ -33,11 +34,9 @@ use crate::{
     currencies::UnlistedOpenings,
     lockout::MemberLockout,
     replica::{Ended, Replica, Submitted},
+    since::Landmarks,
     snapshot_files::SnapshotFiles,
 };
-
-/// When a member that cannot pay for a linearizable read should come again.
-const BARRIER_RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Submits, reads and watches, on behalf of clients. Cheap to clone.
 ///
@@ -49,6 +48,7 @@ struct Shared<R: ?Sized> {
     surroundings: Surroundings,
     calls_opened: AtomicU64,
     bare_ids: BareIds,
+    landmarks: Landmarks,
     replica: R,
 }
 
@@ -82,6 +82,8 @@ pub struct Meters {
     pub lag: Lag,
     /// Those of a recent final state.
     pub globals: Arc<Mutex<Option<Globals>>>,
+    /// Whether that state shows an archiver's mark.
+    pub is_archived: Arc<Mutex<Option<bool>>>,
 }
 
 /// The settings that tell the archiver how much to leave on the replicas.
@@ -95,15 +97,15 @@ pub struct Retention {
 impl Gateway {
     /// The gateway to `replica`.
     pub fn new(replica: impl Replica + 'static, surroundings: Surroundings) -> Self {
-        let (calls_opened, bare_ids) = Default::default();
-        Self(Arc::new(Shared { surroundings, calls_opened, bare_ids, replica }))
+        let (calls_opened, bare_ids, landmarks) = Default::default();
+        Self(Arc::new(Shared { surroundings, calls_opened, bare_ids, landmarks, replica }))
     }
 
     pub(crate) fn replica(&self) -> &dyn Replica {
         &self.0.replica
     }
 
-    /// The members that have lately sent this gateway payment ids that need a `since` and had none.
+    /// The members that have lately sent this gateway payment ids without `since`.
     pub fn members_without_since(&self) -> Vec<MemberId> {
         self.0.bare_ids.members(Instant::now())
     }
@@ -118,11 +120,11 @@ impl Gateway {
         self.submit_since(batch, None)
     }
 
-    /// Likewise, for payment ids that were first sent after the height `since`.
+    /// Likewise, for payment ids that were first sent after `since`.
     pub(crate) fn submit_since(
         &self,
         batch: &Batch,
-        since: Option<u64>,
+        since: Option<NamedSince>,
     ) -> impl Future<Output = Submitted> + use<> {
         let ((sender, receiver), listener) = (oneshot::channel(), Listener::default());
         let (member, offer) = (
@@ -152,23 +154,25 @@ impl Gateway {
         &self,
         member: MemberId,
         arrived_at: Instant,
-        submission: Submission,
+        mut submission: Submission,
         done: impl FnOnce(Ended) + Send + 'static,
     ) {
-        if submission.relies_on_ids && submission.since.is_none() {
+        if submission.has_ids && submission.named_since.is_none() {
             self.0.bare_ids.note(member, arrived_at);
         }
         self.replica().open(submission.call(), member, arrived_at, Box::new(done));
-        let since = submission.since.filter(|since| *since > self.final_height());
+        let named = submission.named_since;
+        submission.since = named.and_then(|since| self.obvious_height(since));
+        let unresolved = named.filter(|_| submission.since.is_none());
         let openings = UnlistedOpenings::of(member, &submission);
-        if since.is_none() && openings.is_none() {
+        if unresolved.is_none() && openings.is_none() {
             return self.replica().submit(submission);
         }
         let gateway = self.clone();
-        tokio::spawn(async move {
+        let mut check = Box::pin(async move {
             let checked = async {
-                if let Some(since) = since {
-                    gateway.reach_since(member, since).await?;
+                if let Some(since) = unresolved {
+                    submission.since = gateway.height_of(member, since).await?;
                 }
                 if let Some(openings) = openings {
                     openings.ensure_repeats(&gateway).await?;
@@ -180,24 +184,14 @@ impl Gateway {
                 Err(why) => gateway.replica().turn_away(submission.call(), why),
             }
         });
+        // A batch that need not wait keeps its place among those of its stream.
+        if (&mut check).now_or_never().is_none() {
+            tokio::spawn(check);
+        }
     }
 
-    /// No token that this replica has given is higher.
-    fn final_height(&self) -> Height {
-        self.replica().tokens().newest().height().max(self.history().newest())
-    }
-
-    /// Waits until `since` is final here, or refuses it. A payment that was recorded at or below its own `since`
-    /// would be hidden from the search for its repeat.
-    async fn reach_since(&self, member: MemberId, since: Height) -> Result<(), Retry> {
-        let freshness = if self.current_status().ordered >= since {
-            Freshness::AtLeast(since)
-        } else if self.admission().admit_barrier(self.monotonic(), member) {
-            Freshness::Linearizable
-        } else {
-            return Err(Retry::Overloaded(BARRIER_RETRY_AFTER));
-        };
-        if self.read(freshness).await? < since { Err(Retry::SinceUnreached) } else { Ok(()) }
+    pub(crate) fn landmarks(&self) -> &Landmarks {
+        &self.0.landmarks
     }
 
     /// Fails at an observer, which orders nothing.
@@ -311,7 +305,8 @@ impl Gateway {
     }
 
     /// Keeps the ledger's globals for the replica's report.
-    pub(crate) fn note_globals(&self, globals: Globals) {
+    pub(crate) fn note_globals(&self, globals: Globals, is_archived: bool) {
+        *self.0.surroundings.meters.is_archived.lock() = Some(is_archived);
         *self.0.surroundings.meters.globals.lock() = Some(globals);
     }
 

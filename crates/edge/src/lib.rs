@@ -15,5 +15,6 @@ pub mod lockout;
 pub mod port;
 pub mod replica;
 pub mod service;
+mod since;
 pub mod snapshot_files;
 pub mod tokens;

@@ -5,7 +5,7 @@ import threading
 import time
 import uuid
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from datetime import datetime
 from typing import Any, Self
@@ -42,7 +42,7 @@ from .profile import Profile
 from .proof import BalanceProof, Receipt
 from .reports import Reports
 from .signing import MemberKey
-from .since import height_before
+from .since import Since, since_time
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
 # How long a replica waits for news before it sends an empty page of a feed.
@@ -125,7 +125,6 @@ class Client(Reports):
         # For each read that may lower the token, the highest block told of since it began. A void
         # token would hide that.
         self._heights_since = dict[object, int]()
-        self._log_timeline: int | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -149,6 +148,7 @@ class Client(Reports):
         """Like `token`, but it also names a block's header.
 
         Save it, and a later read at it shows that the ledger has lost nothing that this client saw.
+        That read raises `TooOld` once the block is past retention.
         """
         return self._continuity.token(self.token)
 
@@ -207,7 +207,7 @@ class Client(Reports):
 
         Give each attempt the same `since`, from before the first. It is a time that the payment
         carries, such as that of its instruction, and never the present. Or save `timeline()` and
-        then `token`, and pass them as `timeline` and `since`.
+        then `checked_token`, and pass them as `timeline` and `since`.
         """
         [result] = self.pay_batch([(payment_id, operation)], timeline=timeline, since=since)
         if isinstance(result, errors.KestrelError):
@@ -222,22 +222,25 @@ class Client(Reports):
         since: int | datetime | None = None,
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 operations, each under its id, and gives each one's result."""
+
+        def send(which: Iterable[int], named: Since) -> list[Decision | errors.KestrelError]:
+            wire = [model.wire_payment(*payments[at]) for at in which]
+            return self._send(0, wire, timeline, since=named.token, since_time_us=named.time_us)
+
         if not isinstance(since, datetime):
-            wire = [model.wire_payment(*it) for it in payments]
-            return self._send(0, wire, timeline, since=since)
-        # The height holds only in the timeline in which it was read.
+            return send(range(len(payments)), Since(since))
+        # The time's height holds only in the timeline in which it was read.
         timeline = self.timeline() if timeline is None else timeline
-        height = height_before(self, since)
-        results = self.pay_batch(payments, timeline=timeline, since=height)
+        results = send(range(len(payments)), named := since_time(self, since))
         # The floor may have overtaken that height meanwhile.
         while late := [at for at, it in enumerate(results) if isinstance(it, errors.TooOld)]:
             try:
-                tried, height = height, height_before(self, since)
+                tried, named = named, since_time(self, since)
             except errors.KestrelError:
                 break
-            if height <= tried:
+            if (named.token or 0) <= (tried.token or 0):
                 break
-            again = self.pay_batch([payments[at] for at in late], timeline=timeline, since=height)
+            again = send(late, named)
             for at, result in zip(late, again, strict=True):
                 results[at] = result
         return results
@@ -261,6 +264,7 @@ class Client(Reports):
         """Accepts an offer of the member `payer`. It has `settled` exactly if the offer was paid.
 
         Any process of the member may call it again, and is told how and where the offer ended.
+        If the ledger knows no such offer, it raises `Unknown` at once.
         """
         return self._answer(Accept(payer, str(payment_id)))
 
@@ -303,6 +307,7 @@ class Client(Reports):
         after_height: int = 0,
         since: int | None = None,
         batch_size: int | None = None,
+        since_time_us: int | None = None,
     ) -> list[Decision | errors.KestrelError]:
         # A bad number must raise here, and not in whichever thread sends the batch.
         ledger_pb2.Batch(
@@ -316,10 +321,10 @@ class Client(Reports):
         if timeline in self._continuity.ended:
             detail = "the cluster has been recovered since the request's timeline"
             return [self._note_error(errors.Recovered(detail)) for _ in wire]
-        begun = time.monotonic()
+        begun, named = time.monotonic(), Since(since, since_time_us)
         self._date(wire)
         ends = self._driver.submit(
-            client, wire, self._deadline_s, timeline, after_height, since, batch_size
+            client, wire, self._deadline_s, timeline, after_height, named, batch_size
         )
         mistimed = [at for at, end in enumerate(ends) if _is_mistimed(end)]
         first_timeline = self._continuity.timeline if timeline is None else timeline
@@ -327,7 +332,7 @@ class Client(Reports):
             self._date(redated := [wire[at] for at in mistimed])
             left_s = self._deadline_s - (time.monotonic() - begun)
             again = self._driver.submit(
-                client, redated, left_s, first_timeline, after_height, since, batch_size
+                client, redated, left_s, first_timeline, after_height, named, batch_size
             )
             for at, end in zip(mistimed, again, strict=True):
                 # Only a decision says more than that the outcome is not yet known.
@@ -438,7 +443,8 @@ class Client(Reports):
     ) -> FoundPayments:
         """The payments that have this id, or else an id and this reference, as the feed shows them.
 
-        The operator finds those of all members. Give `since` to search only above that height.
+        The operator finds those of all members. Give `since` to search only above that checked
+        token or height.
         """
         request = ledger_pb2.FindPaymentsRequest(
             reference=reference, payer=payer, since=since, token=self._token_for(freshness)
@@ -567,34 +573,26 @@ class Client(Reports):
             cursor = Place(now.height, now.index)
         return Feed(self, cursor, only_events)
 
-    def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:
+    def log(
+        self, from_height: int = 1, to_height: int | None = None, *, timeline: int | None = None
+    ) -> Iterator[LogEntry]:
         """For the operator: every request in these final blocks, by default up to the newest.
 
-        It raises `Recovered` if a recovery or a restore may have replaced blocks that it gave,
-        also in this client's last call. To go on from an earlier run, compare `timeline()`.
+        It raises `Recovered` if a recovery or a restore may have replaced a block that it gave, or
+        one below `from_height`. A reader that goes on later should save `timeline()` before its
+        first call, and name that in each. It is then told exactly when that timeline ends.
         """
-        request = ledger_pb2.ReadLogRequest(from_height=whole(from_height), to_height=to_height)
+        request = ledger_pb2.ReadLogRequest(
+            from_height=whole(from_height), to_height=to_height, timeline=timeline
+        )
         while True:
-            page = self._log_page(request)
+            page = self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
             request.from_height, request.to_height = page.next_height, self._observe(page.to_height)
-            request.timeline = self._log_timeline = page.timeline
+            request.timeline = page.timeline
             for block in page.blocks:
                 yield from model.log_entries(block)
             if page.next_height > page.to_height:
                 return
-
-    def _log_page(self, request: ledger_pb2.ReadLogRequest) -> ledger_pb2.ReadLogResponse:
-        try:
-            return self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
-        except errors.Recovered:
-            if request.HasField("timeline"):
-                # The caller is told that it has ended, and may then begin again anywhere.
-                self._log_timeline = None
-                raise
-        empty = ledger_pb2.ReadLogRequest(from_height=request.from_height, to_height=0)
-        last = self._log_timeline
-        request.timeline = self._log_page(empty).timeline if last is None else last
-        return self._log_page(request)
 
     def balances(self, freshness: Freshness = "session") -> Iterator[BalancePage]:
         """For the operator: every balance. All pages are of one height."""
@@ -642,7 +640,12 @@ class Client(Reports):
         if freshness != "session" or not request.HasField("token"):
             if freshness == "session" and checked != height_of(checked):
                 self._present(timeline, checked)
-            return self._read(method, request, reply)
+            response = self._read(method, request, reply)
+            if isinstance(freshness, int) and (height := height_of(freshness)) != freshness:
+                # A replica that lacks this header has checked only the height.
+                header = ledger_pb2.GetHeaderRequest(height=height)
+                self._read("Ledger/GetHeader", header, ledger_pb2.GetHeaderResponse)
+            return response
         request.token = checked
         try:
             return self._read(method, request, reply)

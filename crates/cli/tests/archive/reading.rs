@@ -18,7 +18,8 @@ async fn an_audit_agrees_with_a_backups_and_notices_each_damaged_or_missing_obje
     let status = kestrel(&cluster, "archive status --from a").await?;
     assert_eq!(status["snapshots"].as_array().map(Vec::len), Some(4));
     let audit = kestrel(&cluster, "audit a --jobs 3").await?;
-    assert_eq!((&audit["executed_after"], &audit["requests"]), (&json!(0), &json!(60)));
+    // The archiver's mark is a request too.
+    assert_eq!((&audit["executed_after"], &audit["requests"]), (&json!(0), &json!(61)));
     assert_eq!(audit, kestrel(&cluster, "audit a --jobs 1").await?);
     assert_eq!(audit["state"], kestrel(&cluster, "audit a --from-snapshot").await?["state"]);
     let height = Height(audit["height"].as_u64().context("it has no height")?);
@@ -174,8 +175,14 @@ async fn a_restore_compares_the_archives_end_with_what_else_is_known() -> Result
     let end = kestrel(&cluster, "archive status --from a").await?["height"].clone();
     pay(&cluster, 2..=2).await?;
     kestrel(&cluster, &once("--to b")).await?;
-    run(&cluster, "restore a --dir new").await?.assert_says(1, "holds later requests");
+    let short = format!("restore a --dir new --ends-at {end}");
+    for place in ["data holds later", "/b holds later", "replica 0 holds later"] {
+        run(&cluster, &short).await?.assert_says(1, place);
+    }
     run(&cluster, "restore a --dir new --ends-at 9999").await?.assert_says(1, "names block 9999");
-    kestrel(&cluster, "restore b --dir whole").await?;
-    kestrel(&cluster, &format!("restore a --dir new --ends-at {end}")).await.map(drop)
+    run(&cluster, "restore b --dir whole").await?.assert_says(1, "--ends-at does not give");
+    assert_eq!(restore(&cluster, "b", "--dir whole").await?["gave_up"], json!([]));
+    let restored = kestrel(&cluster, &format!("{short} --give-up-after {end}")).await?;
+    assert_eq!(restored["gave_up"].as_array().map(Vec::len), Some(3));
+    Ok(())
 }

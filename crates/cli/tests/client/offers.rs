@@ -8,7 +8,7 @@ use kestrel_types::{
     *,
 };
 
-use crate::{BANK, FUNDS, PAYER, commands::kestrel, events::events, launch, spec};
+use crate::{BANK, FUNDS, PAYER, commands::kestrel, events::events, launch};
 
 const PAYEE: MemberId = MemberId(2);
 const LONG_MS: u32 = 600_000;
@@ -30,6 +30,10 @@ async fn paid_and_held(bank: &Client) -> (i64, u64) {
     (FUNDS - account.balance.0, account.held.0)
 }
 
+fn finds_no_offer(end: Result<kestrel_client::Decision, Error>) -> bool {
+    matches!(end, Err(Error::Unknown(it)) if it.obstacle == kestrel_client::Obstacle::StrayAnswer)
+}
+
 #[tokio::test]
 async fn both_parties_and_nobody_else_learn_each_end() {
     let accounts = [(10, 1, FUNDS), (20, 2, 0), (30, 3, 0)];
@@ -46,10 +50,7 @@ async fn both_parties_and_nobody_else_learn_each_end() {
         );
     }
     for other in [&bank, &stranger] {
-        assert_eq!(
-            other.reject(BANK, id(0), closed()).await.unwrap().outcome,
-            Refused(Refusal::UnknownOffer)
-        );
+        assert!(finds_no_offer(other.reject(BANK, id(0), closed()).await));
     }
     assert_eq!(paid_and_held(&bank).await, (0, 10));
 
@@ -85,10 +86,7 @@ async fn both_parties_and_nobody_else_learn_each_end() {
         }
         assert!(matches!(stranger.receipt(end.place).await, Err(Error::NotFound(_))));
         assert_eq!(stranger.find_payments(&search, Linearizable).await, Ok(Default::default()));
-        assert_eq!(
-            stranger.accept(BANK, id(nth)).await.unwrap().outcome,
-            Refused(Refusal::UnknownOffer)
-        );
+        assert!(finds_no_offer(stranger.accept(BANK, id(nth)).await));
     }
     assert_eq!(paid_and_held(&bank).await, (5, 0));
     for (party, account) in [(&bank, PAYER), (&payee, AccountId(20))] {
@@ -102,11 +100,7 @@ async fn both_parties_and_nobody_else_learn_each_end() {
 
     let floor = bank.offer(id(3), transfer(), LONG_MS).await.unwrap().place.height;
     cluster.raise_floor(floor).await.unwrap();
-    assert_eq!(
-        payee.accept(BANK, id(0)).await,
-        Err(Error::TooOld),
-        "it was paid, so it is never unknown"
-    );
+    assert!(finds_no_offer(payee.accept(BANK, id(0)).await), "it was paid, so it is never refused");
 }
 
 #[tokio::test]
@@ -168,22 +162,11 @@ async fn commands_make_and_answer_offers_and_move_money_out() {
 /// The payer would take a refusal for "unpaid", and the payee would be told of the wrong offer's end.
 #[tokio::test]
 async fn an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_retained() {
-    let cluster = Cluster::launch(spec(1).set("execution.trial_rules=true")).await.unwrap();
-    let operator = cluster.client(MemberId::OPERATOR).unwrap();
-    let activate = Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [].into() };
-    let activated = operator.submit(1, Seq(1), Operation::Admin(activate.into())).await;
-    assert_eq!(activated.unwrap().outcome, Settled);
+    let cluster = crate::payment_ids::launch_forgetful(1).await;
     let [bank, payee] = [BANK, PAYEE].map(|it| cluster.client(it).unwrap());
     let offer = |nth| bank.offer(id(nth), transfer(), LONG_MS);
     try_join_all([0, 1].map(offer)).await.unwrap();
-    // New ids push the first two out of the trial rules' table.
-    for first in [1000, 2000, 3000, 4000] {
-        try_join_all(
-            (first..first + 300).map(|nth| bank.pay(id(nth), Operation::Transfer(transfer()))),
-        )
-        .await
-        .unwrap();
-    }
+    crate::payment_ids::fill_the_table(&bank).await;
     let later = try_join_all((2..10).map(offer)).await.unwrap();
     cluster.raise_floor(later[0].place.height).await.unwrap();
 

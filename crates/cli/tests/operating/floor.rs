@@ -10,10 +10,15 @@ const KEEPERS: [ReplicaId; 3] = [ReplicaId(4), ReplicaId(5), ReplicaId(6)];
 
 /// Pays enough to fill a segment of the history, under as many numbers of this client.
 pub(super) async fn fill_a_segment(cluster: &Cluster, number: u64) -> Result<()> {
+    pay_rounds(cluster, number, 20).await
+}
+
+/// Each round adds over 2 MB to the history.
+async fn pay_rounds(cluster: &Cluster, number: u64, rounds: u64) -> Result<()> {
     let reference = Some("x".repeat(TEXT_BYTES_MAX).into());
     let payment = Transfer { reference, ..Transfer::new(PAYER, PAYEE, Amount(1)) };
     let (client, round) = (client(cluster)?, (2_000_000 / TEXT_BYTES_MAX) as u64);
-    for first in (0..20).map(|nth| nth * round + 1) {
+    for first in (0..rounds).map(|nth| nth * round + 1) {
         let submit = |seq| client.submit(number, Seq(seq), Operation::Transfer(payment.clone()));
         for answer in Vec::from_iter((first..first + round).map(submit)) {
             assert_eq!(answer.await?.outcome, Outcome::Settled);
@@ -181,8 +186,10 @@ async fn a_backup_that_accepts_missing_blocks_holds_those_that_a_running_replica
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_archiver_key_raises_the_floor_and_can_do_nothing_else() -> Result<()> {
-    let cluster = launch(3).await?;
+    let spec = Spec { is_unlimited: true, ..spec(3) };
+    let cluster = Cluster::launch(spec.set("storage.retention_mib=1")).await?;
     pay_a_while(&cluster).await?;
+    pay_rounds(&cluster, 9, 1).await?;
     kestrel_json(&cluster.dir(), "member keys add 0 --archiver --profile cluster.toml")?;
     kestrel_json(&cluster.dir(), "member keys add 0 --profile cluster.toml")?;
     assert!(cluster.dir().join("keys/operator.2.key").exists());
@@ -214,6 +221,9 @@ async fn an_archiver_key_raises_the_floor_and_can_do_nothing_else() -> Result<()
             let answer = archiver.set_floor(height, parent).await;
             assert!(matches!(answer, Err(Error::Invalid(_))), "{answer:?}");
         }
+        let newest = archiver.header(None).await?.0;
+        let kept = archiver.set_floor(newest.height, newest.parent).await;
+        assert!(matches!(kept, Err(Error::Forbidden(_))), "{kept:?}");
         assert_eq!(archiver.set_floor(height, parent).await?, Outcome::Settled);
         assert_eq!(
             archiver.set_floor(height, parent).await?,

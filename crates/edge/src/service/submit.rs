@@ -14,6 +14,7 @@ use kestrel_net::{
     budget::{Lease, Meter},
     usage::{Party, Resource},
 };
+use kestrel_replica::NamedSince;
 use kestrel_types::{Answer, Batch, ClientId, Denial, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
@@ -56,6 +57,7 @@ impl Service {
             created_s,
             currency,
             since,
+            since_time_us,
             client,
             seq,
             from,
@@ -73,6 +75,7 @@ impl Service {
             client,
             requests: vec![request],
             since,
+            since_time_us,
             timeline,
             signature,
             approval: None,
@@ -86,8 +89,9 @@ impl Service {
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
                 "the history that would hold this request is past retention: it may have settled. \
-                 A new payment id needs `since`: a height or read token from before its first \
-                 attempt, above which the history is retained",
+                 A new payment id needs a checked token in `since`, or a time in `since_time_us`, from \
+                 before its first attempt and within the retained history. After a recovery or a \
+                 restore, a plain height counts as at most the last that was kept",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
@@ -101,6 +105,7 @@ impl Service {
                  same number. To close a gap, send each skipped number's own request, or a \
                  transfer of zero if it has none. The operator can raise the limit",
             )),
+            Answer::NoOffer => unreachable!("a transfer answers no offer"),
             Answer::KeyRevoked => Err(bad_key()),
             Answer::Suspended => Err(Refusal::Suspended.into()),
             Answer::Denied(denial) => Err(Problem::new(
@@ -136,7 +141,7 @@ impl Service {
         key: &MemberKey,
         request: pb::SubmitBatchRequest,
     ) -> Result<Vec<Answer>, Problem> {
-        let since = request.since;
+        let since = NamedSince::new(request.since, request.since_time_us);
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = self.batch(key.identity, request);
         // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
