@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """A ledger is restored, and later its floor passes the restored height. A member then sends new files and payments,
 each with its true date.
 

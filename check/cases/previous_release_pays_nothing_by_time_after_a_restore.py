@@ -1,4 +1,4 @@
-# Verdict: fails (P131)
+# Verdict: holds (P131)
 """A ledger is restored, and later its floor passes the restored height. Its table has forgotten no id, so it can show
 that any id is new. A member with the command of 0.3.0 pays with `--since` and a time, as that release's manual says.
 

@@ -1,4 +1,4 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """The operator restores a backup on a machine that has only the profile and a key. The voters hold a later payment.
 First they hang with their ports open, and then they are stopped, as the guide's first step says. The only archive
 ends before the backup does.
