@@ -162,8 +162,14 @@ impl Proposal {
         let path = self.propose.as_ref().expect("a proposal is wanted");
         ensure!(!path.exists(), "{} exists: name a new file", path.display());
         let needed = operator(session).await?.policy.approvals;
-        let numbers = setting::shared_numbers(&session.client, &commands);
-        let shared = if self.again { None } else { session.wait("its number", numbers).await? };
+        let shared = match self.again {
+            true => None,
+            false => {
+                session
+                    .wait("its number", setting::shared_numbers(&session.client, &commands))
+                    .await?
+            }
+        };
         let (client, Seq(first)) = shared.unwrap_or((rand::random_range(ORDER_CLIENTS), Seq(1)));
         let request = |(seq, operation)| Request { seq: Seq(seq), operation };
         let file = OrderFile {
