@@ -17,14 +17,17 @@ from rules_kit import Books, verdict
 
 DAY_S = 86_400
 SKEW_S = 0 if "--control" in sys.argv else DAY_S
-if (left := -time.time() % DAY_S) < 50:
-    time.sleep(left + 1)
-books, today, faults = Books(7).found(), datetime.date(*time.gmtime()[:3]), []
+# Before 10:00 UTC, tomorrow has begun nowhere, and no gateway asks for a confirmation. So the replicas' time is noon.
+now = int(time.time())
+NOON_S, today = DAY_S // 2 - now % DAY_S, datetime.date(*time.gmtime(now)[:3])
+books, faults = Books(7), []
+books.start(*range(7), skew_s=NOON_S)
+assert books.cli("bootstrap", "--dir", books.dir)[0] == 0 and books.ready(*range(7))
 
 
 def set_clock(skew_s):
     books.stop(6)
-    books.start(6, skew_s=skew_s)
+    books.start(6, skew_s=NOON_S + skew_s)
     assert books.ready(6)
 
 

@@ -17,3 +17,4 @@
 | `logbook_with_many_gaps_never_pays_again`, `replayed_logbook_pays_a_refused_name`, `a_payment_that_only_some_replicas_call_too_old_*` | They first take the report of the lost names. | All that follows is unchanged. |
 | `a_reader_of_the_log_is_told_once_*`, `reader_of_the_log_is_barred_after_a_second_recovery` | The reader names its timeline, and a new client is asked too. | The client no longer chooses one. |
 | Tests of sending the fence, of stray answers and of pages from 0.2.0; `old_clients_cannot_read_*`, `old_feed_stops_*`, `logbook_with_many_gaps_is_too_old_*`, `previous_release_cannot_return_*`, `previous_release_pays_no_file_*` | Deleted. | Their code is gone. An old fence is still read, and that is tested. |
+| `one_wrong_clock_judges_the_close_of_a_day` | Its replicas' clocks are set to noon. | Its set-up failed before 10:00 UTC, when tomorrow has begun nowhere. It now always meets the case that it is about. |
