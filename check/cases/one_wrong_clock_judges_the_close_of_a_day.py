@@ -10,7 +10,6 @@ With --control all clocks are right.
 """
 
 import datetime
-import functools
 import sys
 import time
 
@@ -18,18 +17,17 @@ from rules_kit import Books, verdict
 
 DAY_S = 86_400
 SKEW_S = 0 if "--control" in sys.argv else DAY_S
-if (left := -time.time() % DAY_S) < 50:
-    time.sleep(left + 1)
-# Until 10:00 UTC tomorrow has begun nowhere, and the ledger itself refuses its close.
-TO_NOON_S = max(0, DAY_S // 2 - int(time.time()) % DAY_S)
-books, today, faults = Books(7), datetime.date(*time.gmtime()[:3]), []
-books.start = functools.partial(books.start, skew_s=TO_NOON_S)
-books.found()
+# Before 10:00 UTC, tomorrow has begun nowhere, and no gateway asks for a confirmation. So the replicas' time is noon.
+now = int(time.time())
+NOON_S, today = DAY_S // 2 - now % DAY_S, datetime.date(*time.gmtime(now)[:3])
+books, faults = Books(7), []
+books.start(*range(7), skew_s=NOON_S)
+assert books.cli("bootstrap", "--dir", books.dir)[0] == 0 and books.ready(*range(7))
 
 
 def set_clock(skew_s):
     books.stop(6)
-    books.start(6, skew_s=TO_NOON_S + skew_s)
+    books.start(6, skew_s=NOON_S + skew_s)
     assert books.ready(6)
 
 
