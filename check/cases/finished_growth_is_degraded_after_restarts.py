@@ -2,19 +2,15 @@
 """Three voters grow to five and release one. The status says that it may be erased, and it is. All restart in turn.
 
 What happens: the cluster is degraded for good, and the status says that old disks could undo the growth, and to start
-the erased replica. With --control nobody restarts. With --previous they restart as release 0.2.0, which stays healthy.
+the erased replica. With --control nobody restarts.
 """
 
-import os
-import sys
 import time
 import urllib.request
 
-from cluster import KESTREL
 from core_kit import admit, await_healthy, change
 from known_kit import IS_CONTROL, Site, until, verdict
 
-program = os.environ["KESTREL_0_2"] if "--previous" in sys.argv else KESTREL
 site, VOTERS = Site(replicas=3).open(), (0, 1, 7, 8, 9)
 admit(site, 7, 8, 9)
 print(change(site, "--promote", "7,8,9", "--release", 2))
@@ -28,7 +24,7 @@ time.sleep(6)
 for i in () if IS_CONTROL else VOTERS:
     print(f"Before replica {i} restarts:", site.status().get("health"))
     site.stop(i)
-    site.start(i, program=program)
+    site.start(i)
     assert site.ready(*VOTERS)
     time.sleep(2)
 time.sleep(10)

@@ -1,13 +1,12 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """Five voters grow to seven, and release two whose disks hang from the closing block on, until a power cut.
 
-`roster change` fails and the status is degraded, but the seven acknowledge payments.
-What happens: with three old disks, five serve as epoch 0, show an old balance and acknowledge a payment that is lost.
-With --mend the disks come back, and the command is repeated. With --control no disk hangs.
+The seven acknowledge payments, although only three of the five have stored the closing block.
+What happened: with three old disks, five serve as epoch 0, show an old balance and acknowledge a payment that is lost.
+With --control no disk hangs.
 """
 
 import shutil
-import sys
 
 from core_kit import admit, await_healthy
 from known_kit import IS_CONTROL, Site, verdict
@@ -28,12 +27,7 @@ await_healthy(site, range(5))
 if not IS_CONTROL:
     hang.touch()
 assert site.pay(0, 1, 1)["verdict"] == "settled"
-code, said = site.attempt(growth := "roster change --promote 7,8,9,10 --release 3,4 --timeout 60 --deadline-ms 60000")
-assert code == 0 or ("the voters have changed" in said and not IS_CONTROL)
-if "--mend" in sys.argv:
-    hang.unlink(missing_ok=True)
-    site.run(growth)
-    verdict(code == 0 and not IS_CONTROL and "the command succeeded, although only three of the five had stored it")
+site.run("roster change --promote 7,8,9,10 --release 3,4 --timeout 60 --deadline-ms 60000")
 assert site.pay(0, 2, 700)["verdict"] == "settled"
 acknowledged = site.balance(7)
 assert site.ready(*KEPT, *NEW)
@@ -47,8 +41,10 @@ for i in KEPT:
 for i in RELEASED:  # The command wrote this into the operator's directory, which no real machine would share.
     (site.dir / f"replica-{i}/handovers").unlink(missing_ok=True)
 site.start(*KEPT, *RELEASED)
-if not site.ready(*KEPT, seconds=20):
-    verdict()  # To stall is right.
+if not site.ready(*KEPT, seconds=20):  # To stall is right, until the newcomers are back.
+    site.start(*NEW)
+    assert site.ready(*KEPT, *NEW), site.status()
+    verdict(any(site.balance(i) != acknowledged for i in (*KEPT, *NEW)) and "an acknowledged payment is lost")
 shown, answer = site.balance(0), site.pay(0, 3, 50_000)
 print(f"Acknowledged: a balance of {acknowledged}. Replica 0 shows {shown}, and answers a payment with {answer}.")
 

@@ -13,6 +13,7 @@ impl From<&Roster> for pb::Roster {
         let entry = |(id, entry): (ReplicaId, &RosterEntry)| pb::RosterEntry {
             replica: id.0.into(),
             votes: entry.role == ReplicaRole::Voter,
+            candidate: (entry.role == ReplicaRole::Candidate).then_some(true),
             public_key: entry.key.to_bytes().into(),
             peer_address: entry.peer_address.clone(),
             client_address: entry.client_address.clone(),
@@ -39,12 +40,18 @@ impl TryFrom<pb::Roster> for Roster {
 }
 
 fn entry(entry: pb::RosterEntry) -> Result<(ReplicaId, RosterEntry), Invalid> {
-    let pb::RosterEntry { replica, votes, public_key, peer_address, client_address } = entry;
+    let pb::RosterEntry { replica, votes, candidate, public_key, peer_address, client_address } =
+        entry;
     if peer_address.len().max(client_address.len()) > ADDRESS_BYTES_MAX {
         return Err(Invalid("an address holds at most 260 bytes"));
     }
     let key = <[u8; 32]>::try_from(public_key).map_err(|_| Invalid("a public key is 32 bytes"))?;
-    let role = if votes { ReplicaRole::Voter } else { ReplicaRole::Observer };
+    let role = match (votes, candidate.unwrap_or_default()) {
+        (true, true) => return Err(Invalid("a voter is no candidate")),
+        (true, false) => ReplicaRole::Voter,
+        (false, true) => ReplicaRole::Candidate,
+        (false, false) => ReplicaRole::Observer,
+    };
     let id = ReplicaId(replica.try_into().map_err(|_| BAD_IDS)?);
     Ok((id, RosterEntry { role, key: ReplicaKey::from(key), peer_address, client_address }))
 }

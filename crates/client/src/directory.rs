@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_api::{handover, pb};
-use kestrel_types::{ClusterKeys, Epoch, Handover, ReplicaId, ReplicaMap, Verifier};
+use kestrel_types::{ClusterKeys, Epoch, Handover, ReplicaMap, Verifier};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 use tonic::{Status, transport::Channel};
 
@@ -49,11 +49,6 @@ impl Directory {
 
     pub(crate) fn known(&self) -> Arc<Known> {
         self.known.borrow().clone()
-    }
-
-    /// The way to a former voter that the newest handover keeps as an observer.
-    pub(crate) fn released(&self, id: ReplicaId) -> Option<Endpoint> {
-        self.dialer.endpoint(id, self.known().profile.released().get(id)?).ok()
     }
 
     pub(crate) fn watch(&self) -> watch::Receiver<Arc<Known>> {

@@ -192,32 +192,6 @@ impl Client {
         Ok(self.replica_status().await?.history_missing_blocks == 0)
     }
 
-    /// How far the replica that answers has written its log, and how long the oldest write has waited for its sync.
-    pub async fn log_progress(&self) -> Result<(Height, Duration), Error> {
-        let status = self.replica_status().await?;
-        Ok((Height(status.durable), Duration::from_micros(status.sync_wait_us)))
-    }
-
-    /// Heights through which replicas have been final, as far as the one that answers knows. One of release 0.2.0
-    /// tells only its own.
-    pub async fn final_heights(&self) -> Result<Vec<(ReplicaId, Height)>, Error> {
-        let status = self.replica_status().await?;
-        let own = status.final_header.map(|it| (status.replica as u8, it.height));
-        let all = (0..=u8::MAX).zip(status.reported_heights).chain(own);
-        Ok(all.map(|(id, height)| (ReplicaId(id), Height(height))).collect())
-    }
-
-    /// The final height of a released voter, if it answers one attempt and is final in the newest known epoch. Such a
-    /// replica says that it does not serve, so no other call reaches it.
-    pub async fn final_height_of_released(&self, id: ReplicaId) -> Option<Height> {
-        let channel = self.0.directory.released(id)?.connect().await.ok()?;
-        let request = self.0.bearer.sign(pb::GetStatusRequest::default());
-        let status = operator(channel).get_status(request).await.ok()?.into_inner();
-        // Old disks can go on with an epoch that has ended, and their heights prove nothing.
-        let newest = self.0.directory.known().keys.roster().epoch.0;
-        status.final_header.filter(|it| it.epoch >= newest).map(|it| Height(it.height))
-    }
-
     async fn replica_status(&self) -> Result<pb::ReplicaStatus, Error> {
         let request = pb::GetStatusRequest::default();
         self.call(request, |to, it| async { operator(to).get_status(it).await }).await

@@ -205,10 +205,8 @@ impl Gateway {
         let status = self.replica().status().borrow();
         match status.role {
             ReplicaRole::Voter => Ok(()),
-            ReplicaRole::Observer if self.identity().is_released() => {
-                Err(turned_away(Retry::Released))
-            }
-            ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
+            _ if self.identity().is_released() => Err(turned_away(Retry::Released)),
+            _ => Err(turned_away(Retry::Observer)),
         }
     }
 

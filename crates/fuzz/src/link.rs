@@ -86,7 +86,7 @@ fn report(id: u8) -> Report {
         history_copy: Default::default(),
         closing_height: None,
         outgrown_voters: Vec::new(),
-        growths: None,
+        unannounced_growths: Vec::new(),
         waiting_for: vec![peer],
         links_down: vec![LinkDown { peer, address: "b:1".into(), why: "refused".into() }],
         counters: Counters::default(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_types::{Refusal, ReplicaId, Roster};
+use kestrel_types::{Refusal, ReplicaId, ReplicaRole::Candidate, Roster, RulesVersion};
 
 use crate::Model;
 
@@ -20,6 +20,7 @@ impl Model {
         let (keys, closes) = (voting_keys(roster), roster.epoch != epoch);
         let is_valid = if closes {
             roster.epoch.0 == epoch.0 + 1
+                && roster.replicas.values().all(|it| it.role != Candidate)
                 && [1, 3, 5, 7].contains(&keys.len())
                 && BTreeSet::from_iter(keys.values()).len() == keys.len()
         } else {
@@ -40,6 +41,20 @@ impl Model {
         if closes && 2 * ready < keys.len() {
             return Err(Refusal::NoReadyMajority);
         }
+        let present = word.voters.ids();
+        if closes && keys.len() > present.len() && self.header.rules >= RulesVersion::V4 {
+            let was_candidate = |id| old.replicas.get(id).is_some_and(|it| it.role == Candidate);
+            if !keys.keys().all(|id| present.contains(*id) || was_candidate(*id)) {
+                return Err(Refusal::InvalidRoster);
+            }
+            let witnesses = present.iter().filter(|id| word.ready.get(*id).is_some()).count();
+            if self.roster_set_at == self.header.height
+                || 2 * witnesses < keys.len() && witnesses < present.len()
+            {
+                return Err(Refusal::VoterNotReady);
+            }
+        }
+        self.roster_set_at = self.header.height;
         (self.globals.roster.epoch, self.globals.roster.hash) = (roster.epoch, roster.hash());
         self.roster = Some(roster.clone());
         Ok(())

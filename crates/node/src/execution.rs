@@ -9,7 +9,9 @@ use std::{
 use kestrel_ledger::{FinalState, Genesis, Ledger, QueuedBlock};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob};
 use kestrel_store::snapshot::SealProof;
-use kestrel_types::{Executed, FinalBlock, Finality, Globals, Header, Height, RulesSet, TimeState};
+use kestrel_types::{
+    Executed, FinalBlock, Finality, Globals, Header, Height, RulesSet, Term, TimeState,
+};
 
 use crate::{
     ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Staged, Work, Worker,
@@ -89,6 +91,14 @@ impl ExecutionWorker {
     /// The final state.
     pub fn final_state(&self) -> FinalState<'_> {
         self.ledger.final_state()
+    }
+
+    /// Tells the replica of the candidates in the final state. A restored ledger lists the old cluster's until
+    /// its first leader's block.
+    pub(crate) fn candidates(&self) -> Event {
+        let Header { height, term, .. } = *self.ledger.final_header();
+        let listed = (term > Term(0)).then(|| self.final_state().roster().candidates());
+        Event::Candidates(height, listed.unwrap_or_default())
     }
 
     /// The proof of its header, which is `None` at genesis.
@@ -186,6 +196,9 @@ impl ExecutionWorker {
             }
             ExecutionWork::Job(ExecutionJob::Install { wanted }) => {
                 self.install(wanted)?;
+                if wanted {
+                    out(Work::Replica(self.candidates()));
+                }
                 self.report_retention(out);
             }
             ExecutionWork::Job(ExecutionJob::ProveGlobals(height)) => {

@@ -22,6 +22,7 @@ use kestrel_types::{
 
 use crate::{
     config::StoredEpochs,
+    log::Log,
     message::{Endpoint, Envelope},
 };
 
@@ -169,8 +170,9 @@ impl Epochs {
         true
     }
 
-    /// What this process tells the leader while it is ready.
-    pub(crate) fn ready(&self, me: Endpoint) -> Option<Ready> {
+    /// What this process tells the leader while it is ready, which it is only with its final roster on disk.
+    pub(crate) fn ready(&self, me: Endpoint, log: &Log) -> Option<Ready> {
+        log.announcement.is_stored(log.writer.synced()).then_some(())?;
         Some(Ready {
             incarnation: me.incarnation,
             tenure: self.tenure,

@@ -198,6 +198,10 @@ marks! {
     EnteredUnnamed,
     /// A replica entered an epoch that had ended already.
     SleptThroughEpoch,
+    /// A minority of a grown cluster's disks went back to before the growth, and were a majority of the old voters.
+    GrowthSetBack,
+    /// A recovery round was waiting for a candidate.
+    AwaitedCandidate,
     /// An inherited closing block became final by closing votes.
     ClosedByClosingVotes,
     /// A closing block was replaced.

@@ -167,7 +167,7 @@ impl World {
             } else {
                 Observers::default()
             },
-            changes: Changes::default(),
+            changes: Changes::new(seed),
             long_pause: None,
             size_limit: None,
             rescue: None,

@@ -3,13 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admin, Batch, BlockId, Effect, Epoch, Executed, Handover, Height, Incarnation, Operation,
-    Outcome, ReplicaId, ReplicaKey, ReplicaMap, ReplicaSet, Roster, Tenure, Term,
+    Admin, Batch, BlockId, Effect, Epoch, Executed, Handover, Height, Incarnation, MemberId,
+    Operation, Outcome, ReplicaId, ReplicaKey, ReplicaMap, ReplicaSet, Roster, Tenure, Term,
 };
 
 /// An epoch's first term lies this far above its predecessor's closing block. That leaves room for any
 /// elections that the old voters hold before they enter, so block ids stay unique.
 pub const EPOCH_TERMS: u64 = 1 << 16;
+
+const SETTLED: Effect = Effect::Recorded(Outcome::Settled);
 
 /// A process that was abreast of the ledger and in touch with the leader before a block was cut. If that
 /// block closes the epoch, the process is known to have promised nothing in the next.
@@ -29,7 +31,8 @@ pub struct Ready {
 pub struct Readiness {
     /// The present voters' keys. The ledger does not list those of the first epoch.
     pub voters: ReplicaMap<ReplicaKey>,
-    /// The voters and the observers that are ready.
+    /// The voters and the observers that are ready. While the roster lists candidates, each of those voters has
+    /// it on disk as final.
     pub ready: ReplicaMap<Ready>,
     /// Those in the order in which they should lead.
     pub successors: Vec<ReplicaId>,
@@ -80,11 +83,16 @@ impl Handover {
 }
 
 impl Operation {
-    /// The roster that it asks for, if that is of a later epoch than this one.
-    pub fn roster_after(&self, epoch: Epoch) -> Option<&Roster> {
+    /// The roster that it asks for.
+    pub fn roster(&self) -> Option<&Roster> {
         let Self::Admin(admin) = self.inner() else { return None };
         let Admin::SetRoster { roster } = &**admin else { return None };
-        (roster.epoch > epoch).then_some(roster)
+        Some(roster)
+    }
+
+    /// The roster that it asks for, if that is of a later epoch than this one.
+    pub fn roster_after(&self, epoch: Epoch) -> Option<&Roster> {
+        self.roster().filter(|it| it.epoch > epoch)
     }
 }
 
@@ -96,12 +104,26 @@ impl Batch {
 }
 
 impl Executed {
+    /// The roster in force after this block, if the block sets one.
+    pub fn new_roster(&self) -> Option<&Roster> {
+        let (mut effects, mut newest) = (&self.effects[..], None);
+        for Batch { client, requests, .. } in &self.body.batches {
+            let own;
+            (own, effects) = effects.split_at_checked(requests.len())?;
+            if client.member == MemberId::OPERATOR {
+                let settled = requests.iter().zip(own).filter(|(_, it)| **it == SETTLED);
+                newest = settled.rev().find_map(|(it, _)| it.operation.roster()).or(newest);
+            }
+        }
+        newest
+    }
+
     /// The next epoch's roster, if this block closes its own.
     pub fn next_roster(&self) -> Option<&Roster> {
         self.body.readiness.as_ref()?;
         let requests = self.body.requests().zip(&self.effects);
         requests
-            .filter(|(_, effect)| **effect == Effect::Recorded(Outcome::Settled))
+            .filter(|(_, effect)| **effect == SETTLED)
             .find_map(|((_, request), _)| request.operation.roster_after(self.header.epoch))
     }
 }

@@ -3,10 +3,13 @@
 //! Replicas that all start on disks from an earlier epoch see an ordinary blackout of that epoch, and go on as
 //! its cluster. None of them can detect that. So the voters of an earlier epoch must not all remain once they are
 //! few enough to be a minority, whose disks may go back.
+//!
+//! Nor may those that know of a growth be that few. So its newcomers are first announced as
+//! [candidates](ReplicaRole::Candidate), which [enough](witnesses_needed) of the old voters store.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterKeys, Epoch, Height, ReplicaId, ReplicaRole, ReplicaSet, Roster};
+use crate::{ClusterKeys, Epoch, Height, ReplicaId, ReplicaRole, ReplicaSet, Roster, RulesVersion};
 
 /// A change of the voters that the ledger's rules allow, and that could lose acknowledged payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +28,12 @@ pub enum UnsafeChange {
          disks alone: use --release for those that run"
     )]
     MajorityDropped,
+    /// It adds voters under rules that cannot announce that.
+    #[error(
+        "before rules 4, a minority of old disks could undo a growth of the voters: upgrade every \
+         replica, and run `kestrel rules activate 4`"
+    )]
+    Unannounced,
 }
 
 /// A growth that is safe only while enough of one epoch's voters are ready.
@@ -39,8 +48,8 @@ pub struct TooFewAwake {
     needed: usize,
 }
 
-/// An earlier epoch whose end more of its voters must store than it took to close it. Otherwise a minority of
-/// old disks could undo all that followed.
+/// An epoch whose end more of its voters must store than it took to close it, because a growth has followed under
+/// rules that could not announce it. Otherwise a minority of old disks could undo all that followed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Growth {
     /// That epoch's voters, of which none has been dropped.
@@ -52,7 +61,7 @@ pub struct Growth {
 }
 
 /// How many of the `old` voters must store a change, so that no minority of the `new` covers them all.
-fn witnesses_needed(old: ReplicaSet, new: ReplicaSet) -> usize {
+pub fn witnesses_needed(old: ReplicaSet, new: ReplicaSet) -> usize {
     new.quorum().min(old.len())
 }
 
@@ -66,12 +75,16 @@ impl ClusterKeys {
         self.outgrown(roster, roster.replicas.ids()).next()
     }
 
-    /// Checks the roster of the next epoch. A cluster whose outgrown voters all vote already may still change.
-    pub fn check_change(&self, next: &Roster) -> Result<(), UnsafeChange> {
+    /// Checks the roster of the next epoch, under the `rules` in force. A cluster whose outgrown voters all vote
+    /// already may still change.
+    pub fn check_change(&self, next: &Roster, rules: RulesVersion) -> Result<(), UnsafeChange> {
         let (present, voters) = (self.roster(), self.roster().voters());
         let dropped = voters.iter().filter(|id| !is_same_replica(*id, present, next));
         if dropped.count() >= voters.quorum() {
             return Err(UnsafeChange::MajorityDropped);
+        }
+        if rules < RulesVersion::V4 && next.voters().len() > voters.len() {
+            return Err(UnsafeChange::Unannounced);
         }
         let known = Vec::from_iter(self.outgrown(present, voters));
         let new = self.outgrown(next, next.voters()).find(|it| !known.contains(it));
@@ -79,6 +92,7 @@ impl ClusterKeys {
     }
 
     /// A voter that sleeps through a growth is as good as a disk that has gone back, even if it is released.
+    /// One that is `ready` has stored the announcement, or else the end of its own epoch.
     pub fn check_awake(&self, next: &Roster, ready: ReplicaSet) -> Result<(), TooFewAwake> {
         let new = next.voters();
         if new.len() <= self.roster().voters().len() {
@@ -91,17 +105,16 @@ impl ClusterKeys {
         })
     }
 
-    /// The growths that have led to `roster`, and that no drop has made safe.
-    pub fn growths<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = Growth> + 'a {
-        self.intact(roster, roster.replicas.ids()).filter_map(|(epoch, voters)| {
-            let closing = self.handovers().iter().find(|it| it.header.epoch == epoch)?;
-            let needed = witnesses_needed(voters, roster.voters());
-            (needed > voters.quorum()).then_some(Growth {
-                voters,
-                needed,
-                closing_height: closing.header.height,
-            })
-        })
+    /// The growths before rules 4 that have led to `roster`, and that no drop has made safe.
+    pub fn unannounced_growths(&self, roster: &Roster) -> Vec<Growth> {
+        let earlier = self.handovers().iter().filter(|it| it.header.rules < RulesVersion::V4);
+        let growth = |(epoch, voters): (Epoch, ReplicaSet)| {
+            let mut since = earlier.clone().filter(|it| it.header.epoch >= epoch);
+            let closing_height = since.clone().next()?.header.height;
+            let needed = witnesses_needed(voters, since.next_back()?.roster.voters());
+            (needed > voters.quorum()).then_some(Growth { voters, needed, closing_height })
+        };
+        self.intact(roster, roster.replicas.ids()).filter_map(growth).collect()
     }
 
     /// The [intact](Self::intact) sets of voters that are fewer than a majority in `last`.
@@ -194,7 +207,7 @@ mod tests {
             let (founding, next) = (rosters.remove(0), rosters.pop().unwrap());
             let keys = ClusterKeys::new(ClusterId::default(), founding)
                 .trusting(rosters.into_iter().map(handover).collect());
-            assert_eq!(keys.check_change(&next).is_ok(), is_allowed, "{story}");
+            assert_eq!(keys.check_change(&next, RulesVersion::V4).is_ok(), is_allowed, "{story}");
             assert_eq!(keys.outgrown_voters(&next).is_some(), is_outgrown, "{story}");
         }
     }

@@ -282,6 +282,7 @@ impl Admin {
             | Self::SetBlocked { .. }
             | Self::SetOfferLimit { .. } => RulesVersion::V2,
             Self::CloseDay { .. } | Self::RecordSettlement { .. } => RulesVersion::V2,
+            Self::SetRoster { roster } if !roster.candidates().is_empty() => RulesVersion::V4,
             Self::SetRoster { .. } => RulesVersion::V2,
             Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,

@@ -80,6 +80,8 @@ pub enum ReplicaRole {
     Voter,
     /// It follows the final blocks and serves reads, and counts in no quorum.
     Observer,
+    /// An observer that a growth may promote. While it is listed, a recovery round needs its word too.
+    Candidate,
 }
 
 /// One replica of a [`Roster`].
@@ -126,7 +128,12 @@ impl Roster {
         hasher.update(&self.previous.0);
         for (id, entry) in self.replicas.iter() {
             hasher.update(&u64::from(id.0).to_le_bytes());
-            hasher.update(&[(entry.role == ReplicaRole::Voter).into()]).update(&entry.key.bytes);
+            let role = match entry.role {
+                ReplicaRole::Observer => 0,
+                ReplicaRole::Voter => 1,
+                ReplicaRole::Candidate => 2,
+            };
+            hasher.update(&[role]).update(&entry.key.bytes);
             for address in [&entry.peer_address, &entry.client_address] {
                 hasher.update(&(address.len() as u64).to_le_bytes()).update(address.as_bytes());
             }
@@ -139,9 +146,19 @@ impl Roster {
         self.in_role(ReplicaRole::Voter)
     }
 
-    /// The other replicas.
+    /// The other replicas, the candidates among them.
     pub fn observers(&self) -> ReplicaSet {
-        self.in_role(ReplicaRole::Observer)
+        self.voters().iter().fold(self.replicas.ids(), ReplicaSet::without)
+    }
+
+    /// The observers that a growth may promote.
+    pub fn candidates(&self) -> ReplicaSet {
+        self.in_role(ReplicaRole::Candidate)
+    }
+
+    /// Makes every candidate a plain observer.
+    pub fn withdraw_candidates(&mut self) {
+        self.candidates().iter().for_each(|id| self.replicas[id].role = ReplicaRole::Observer);
     }
 
     /// The key of a voter or an observer.

@@ -12,6 +12,8 @@ pub(crate) type Id = (u8, u8);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Transfers,
+    /// It names the newcomers of every proposed roster as candidates, or withdraws that if the last one did.
+    Announcement,
     /// It closes the epoch, and chooses this one of the proposed rosters.
     Closing(u8),
 }
@@ -34,7 +36,11 @@ impl Log {
     }
 
     pub(crate) fn kind(self, height: u8) -> Kind {
-        (self.byte(height) & 3).checked_sub(2).map_or(Kind::Transfers, Kind::Closing)
+        match self.byte(height) & 3 {
+            0 => Kind::Announcement,
+            1 => Kind::Transfers,
+            code => Kind::Closing(code - 2),
+        }
     }
 
     pub(crate) fn end(self) -> Id {
@@ -42,7 +48,11 @@ impl Log {
     }
 
     pub(crate) fn push(&mut self, term: u8, kind: Kind) {
-        let code = if let Kind::Closing(choice) = kind { 2 + choice } else { 1 };
+        let code = match kind {
+            Kind::Announcement => 0,
+            Kind::Transfers => 1,
+            Kind::Closing(choice) => 2 + choice,
+        };
         self.0 |= u128::from(term << 2 | code) << (8 * self.height());
     }
 
@@ -73,7 +83,12 @@ impl Log {
 
     /// The height of the block that closes this epoch.
     pub(crate) fn closing(self, epoch: u8) -> Option<u8> {
-        self.heights(epoch).find(|it| self.kind(*it) != Kind::Transfers)
+        self.heights(epoch).find(|it| matches!(self.kind(*it), Kind::Closing(_)))
+    }
+
+    /// The heights of this epoch's announcements and withdrawals, which alternate.
+    pub(crate) fn announcements(self, epoch: u8) -> impl Iterator<Item = u8> {
+        self.heights(epoch).filter(move |it| self.kind(*it) == Kind::Announcement)
     }
 
     /// The bits of all votes in this term and later ones.

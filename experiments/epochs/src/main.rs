@@ -1,5 +1,6 @@
 //! A model of the handover between membership epochs. `README.md` says what it covers.
 
+mod growth;
 mod log;
 mod properties;
 mod protocol;
@@ -14,9 +15,9 @@ use crate::{
     protocol::{Error, Error::*, Fault, Fault::*, Model},
 };
 
-const FAULTS: [Fault; 7] = [Restart, Reboot, Wipe, Restore, Move, RestartAll, Blackout];
+const FAULTS: [Fault; 8] = [Restart, Reboot, Wipe, Restore, Revert, Move, RestartAll, Blackout];
 const VIOLATIONS: [Violation; 5] = [Fork, TwoLeaders, IncompleteLeader, StaleRead, Stuck];
-const ERRORS: [Error; 15] = [
+const ERRORS: [Error; 22] = [
     EnterOnSpeculation,
     CloseAcrossTerms,
     CertifyAboveClosing,
@@ -32,6 +33,13 @@ const ERRORS: [Error; 15] = [
     VoidEveryMarker,
     NewcomerStaysLost,
     SkipHandovers,
+    GrowUnannounced,
+    MajorityOfWitnesses,
+    UnsyncedWitness,
+    OnlySuspectsAsk,
+    OneCandidateSuffices,
+    EarlierAnswerCounts,
+    EarlierWitnessCounts,
 ];
 
 fn named<T: Copy + Debug>(all: &[T], name: &str) -> T {
@@ -46,7 +54,8 @@ fn main() -> ExitCode {
 
 /// Returns whether the design holds or, if an error is planted, whether that is found.
 fn run(options: &str) -> bool {
-    let (mut model, mut wanted) = (Model::default(), Violation::SAFETY.to_vec());
+    let mut model = Model { announcements: 1, ..Model::default() };
+    let mut wanted = Violation::SAFETY.to_vec();
     let (mut walks, mut traces, mut states_max) = (0, false, 400_000_000);
     for argument in options.split_whitespace() {
         let (key, value) = argument.split_once('=').unwrap_or((argument, ""));
@@ -59,8 +68,10 @@ fn run(options: &str) -> bool {
             "terms" => model.terms = list.map(|it| it.parse().unwrap()).collect(),
             "blocks" => model.blocks = list.map(|it| it.parse().unwrap()).collect(),
             "ballots" => model.ballots = list.map(|it| it.parse().unwrap()).collect(),
+            "announcements" => model.announcements = value.parse().unwrap(),
             "faults" => model.faults_max = value.parse().unwrap(),
             "of" => model.faults = list.map(|it| named(&FAULTS, it)).collect(),
+            "late" => model.late = true,
             "without" => model.without = true,
             "progress" => wanted.push(Stuck),
             "only" => wanted = vec![named(&VIOLATIONS, value)],
@@ -107,6 +118,8 @@ fn run(options: &str) -> bool {
 mod tests {
     use super::*;
 
+    const GROWTH: &str = include_str!("../growth.txt");
+
     fn failed(runs: &str) -> Vec<&str> {
         runs.lines().filter(|options| !run(options)).collect()
     }
@@ -114,8 +127,15 @@ mod tests {
     #[test]
     fn every_planted_error_is_found() {
         let runs = include_str!("../planted.txt").replace('\n', " trace\n");
-        assert!(ERRORS.iter().all(|error| runs.contains(&format!("error={error:?} "))));
+        let all = [&runs, GROWTH, include_str!("../long-checks.txt")].concat();
+        assert!(ERRORS.iter().all(|error| all.contains(&format!("error={error:?} "))));
         assert_eq!(failed(&runs), [""; 0]);
+    }
+
+    /// These errors lie too deep for a shortest trace.
+    #[test]
+    fn an_announced_growth_holds_and_each_error_in_it_is_found() {
+        assert_eq!(failed(GROWTH), [""; 0]);
     }
 
     #[test]

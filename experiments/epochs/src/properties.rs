@@ -89,7 +89,7 @@ fn goes_on<const N: usize>(model: &Model, mut state: State<N>, down: Set) -> boo
         let trusted = |state: &State<N>| state.those(Machine::is_trusted) & up;
         for may_call in [false, roster & down == 0] {
             if !is_majority(trusted(state), roster) {
-                recover(state, roster & up, may_call);
+                recover(model, state, roster & up, may_call);
             }
         }
         let voters = members(trusted(state));
@@ -116,25 +116,26 @@ fn goes_on<const N: usize>(model: &Model, mut state: State<N>, down: Set) -> boo
 }
 
 /// Takes all suspects through their stages together.
-fn recover<const N: usize>(state: &mut State<N>, voters: Set, may_call: bool) {
+fn recover<const N: usize>(model: &Model, state: &mut State<N>, voters: Set, may_call: bool) {
     members(voters).for_each(|id| recovery::apply(state, id, |it, _| it.start_afresh()));
     loop {
         let before = *state;
         for id in members(voters) {
             let peers = members(state.peers(id));
-            peers.clone().for_each(|from| recovery::take(state, Heartbeat { from, to: id }));
+            peers.clone().for_each(|from| recovery::take(model, state, Heartbeat { from, to: id }));
             match state.at[id].recovery().map(|it| it.stage) {
-                Some(Stage::Waiting) if may_call => recovery::take(state, BeginRollCall(id)),
+                Some(Stage::Waiting) if may_call => recovery::take(model, state, BeginRollCall(id)),
                 Some(Stage::Asking { .. } | Stage::Raising { .. }) => {
-                    peers.for_each(|peer| recovery::take(state, Answer { id, peer }))
+                    peers.for_each(|peer| recovery::take(model, state, Answer { id, peer }))
                 }
                 Some(Stage::Copying { .. }) => {
-                    recovery::take(state, CopyBestLog { id, height: u8::MAX })
+                    recovery::take(model, state, CopyBestLog { id, height: u8::MAX })
                 }
                 _ => {}
             }
         }
-        members(voters).for_each(|id| recovery::take(state, Advance(id)));
+        members(voters).for_each(|id| recovery::take(model, state, Advance(id)));
+        model.poll_candidates(state);
         if *state == before {
             return;
         }

@@ -4,6 +4,7 @@ use kestrel_replica::recovery_protocol::Protocol;
 use kestrel_types::DiskState;
 
 use crate::{
+    growth,
     log::{Kind, Log, TERMS},
     recovery,
     state::{Ballots, Disk, Machine, Role, Set, State, has, is_majority, members, subsets},
@@ -16,6 +17,9 @@ pub(crate) enum Fault {
     Wipe,
     /// The host reboots with an earlier copy of its disk, which may be of an earlier epoch.
     Restore,
+    /// The host reboots with the disk that it began with. After a growth this may strike a minority of the new
+    /// voters' number, although that is a majority of the old.
+    Revert,
     /// The replica moves to a new host, or returns to the old one's disk and boot marker.
     Move,
     RestartAll,
@@ -55,6 +59,20 @@ pub(crate) enum Error {
     NewcomerStaysLost,
     /// A replica that has slept judges its disk by the last handover alone.
     SkipHandovers,
+    /// A growth needs no announcement, as under rules 3.
+    GrowUnannounced,
+    /// An ordinary majority of the old voters stores the announcement.
+    MajorityOfWitnesses,
+    /// A voter counts as a witness once the announcement is final, although its disk may hang.
+    UnsyncedWitness,
+    /// A trusted voter answers a roll call without asking its candidates.
+    OnlySuspectsAsk,
+    /// The answer of any one candidate will do.
+    OneCandidateSuffices,
+    /// What a candidate said before the roll call still counts.
+    EarlierAnswerCounts,
+    /// The witness of an announcement that was withdrawn counts for the next.
+    EarlierWitnessCounts,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +114,8 @@ pub(crate) enum Step {
         id: usize,
         source: usize,
     },
+    /// It syncs the certificate of the next announcement or withdrawal, and says so.
+    Witness(usize),
     Recovery(recovery::Step),
     CopyDisk(usize),
     Strike(usize, Fault),
@@ -107,10 +127,14 @@ pub(crate) struct Model {
     pub(crate) rosters: Vec<Vec<Set>>,
     pub(crate) terms: Vec<u8>,
     pub(crate) blocks: Vec<u8>,
+    /// The most announcements and withdrawals in an epoch that may grow. They count as no `blocks`.
+    pub(crate) announcements: u8,
     /// The epochs in which each ballot is a step of its own.
     pub(crate) ballots: Vec<u8>,
     pub(crate) faults: Vec<Fault>,
     pub(crate) faults_max: u8,
+    /// Whether faults strike only once the last epoch has certified a block.
+    pub(crate) late: bool,
     /// Whether a closing block may leave out voters that stay, and an operator may vouch.
     pub(crate) without: bool,
     pub(crate) error: Option<Error>,
@@ -134,14 +158,24 @@ impl Model {
         Disk { roster: self.rosters[0][0], disk_state: DiskState::Stale, ..Disk::default() }
     }
 
+    fn first_disk(&self, id: usize) -> Disk {
+        match has(self.rosters[0][0], id) {
+            true => Disk {
+                term: 1,
+                has_voted: true,
+                disk_state: DiskState::Current,
+                ..self.empty_disk()
+            },
+            false => self.empty_disk(),
+        }
+    }
+
     /// Any of the first voters has just won the first term.
     pub(crate) fn starts<const N: usize>(&self) -> Vec<State<N>> {
         let start = |leader| State {
             at: std::array::from_fn(|id| {
-                let mut it = Machine { disk: self.empty_disk(), ..Machine::default() };
+                let mut it = Machine { disk: self.first_disk(id), ..Machine::default() };
                 if has(it.disk.roster, id) {
-                    (it.disk.term, it.disk.has_voted) = (1, true);
-                    it.disk.disk_state = DiskState::Current;
                     it.role = if id == leader { Role::Leader } else { Role::Follower };
                 }
                 it
@@ -149,6 +183,7 @@ impl Model {
             spare: None,
             faults_left: self.faults_max,
             victims: 0,
+            witnesses: 0,
             down: 0,
             certified: 0,
             settled: Log::default(),
@@ -170,6 +205,9 @@ impl Model {
                 continue;
             }
             recovery::steps(self, state, id, &mut |step| steps.push(Step::Recovery(step)));
+            if growth::may_witness(state, id) {
+                steps.push(Step::Witness(id));
+            }
             if state.at[id].is_trusted() {
                 self.elections(state, id, steps);
             }
@@ -227,12 +265,22 @@ impl Model {
 
     fn leading<const N: usize>(&self, state: &State<N>, leader: usize, steps: &mut Vec<Step>) {
         let Disk { epoch, roster, term, log, .. } = state.at[leader].disk;
-        if log.height() - log.before(epoch) < self.blocks[usize::from(epoch)] {
+        let announcements = log.announcements(epoch).count() as u8;
+        if announcements < self.announcements
+            && log.closing(epoch).is_none()
+            && self.candidates(epoch, roster) != 0
+        {
+            steps.push(Step::Cut { leader, kind: Kind::Announcement, named: 0 });
+        }
+        if log.height() - log.before(epoch) - announcements < self.blocks[usize::from(epoch)] {
             // A leader may cut blocks above a closing one, which it may not have executed yet.
             steps.push(Step::Cut { leader, kind: Kind::Transfers, named: 0 });
             let proposed = self.rosters.get(usize::from(epoch) + 1);
             let proposed = proposed.filter(|_| log.closing(epoch).is_none());
             for (choice, &next) in (0..).zip(proposed.into_iter().flatten()) {
+                if !self.may_close(state, leader, next) {
+                    continue;
+                }
                 let optional = if self.without { next & roster } else { 0 };
                 let sets = subsets(optional).map(|it| next & !it);
                 for named in sets.filter(|it| is_majority(*it, next)) {
@@ -250,7 +298,8 @@ impl Model {
     }
 
     fn strikes<const N: usize>(&self, state: &State<N>, id: usize, steps: &mut Vec<Step>) {
-        if state.faults_left == 0 {
+        let is_last_epoch = usize::from(state.settled.end().0 / TERMS) + 1 == self.rosters.len();
+        if state.faults_left == 0 || self.late && !is_last_epoch {
             return;
         }
         let intact = !(state.victims | 1 << id);
@@ -260,6 +309,7 @@ impl Model {
             match (fault, is_owner) {
                 (Fault::RestartAll | Fault::Blackout, _) if id > 0 => {}
                 (Fault::Wipe | Fault::Restore | Fault::Move, _) if !may_lose => {}
+                (Fault::Revert, _) if !may_lose && !self.has_outgrown(state, !intact) => {}
                 (Fault::Restore | Fault::Move, Some(false)) => {}
                 (Fault::Restore, None) => steps.push(Step::CopyDisk(id)),
                 _ => steps.push(Step::Strike(id, fault)),
@@ -326,11 +376,13 @@ impl Model {
                 let (epoch, log) = (state.at[id].disk.epoch + 1, state.at[source].disk.log);
                 self.enter(&mut state.at[id], id, epoch, log);
             }
-            Step::Recovery(step) => recovery::take(state, step),
+            Step::Witness(id) => self.witness(state, id),
+            Step::Recovery(step) => recovery::take(self, state, step),
             Step::CopyDisk(id) => state.spare = Some((id as u8, state.at[id].disk.rebooted())),
             Step::Strike(id, fault) => self.strike(state, id, fault),
         }
         self.certify(state);
+        self.poll_candidates(state);
         // Under this error a vote of a bygone term still matters.
         if !self.has(Error::CloseAcrossTerms) {
             forget_the_useless(state);
@@ -372,6 +424,7 @@ impl Model {
             disk_state,
             stamped: old.stamped & later,
             marked: old.marked & later,
+            announcements: 0,
         };
         (it.named, it.fresh, it.has_generation) = (it.named & later, 0, false);
         it.has_forgotten &= !is_trusted;
@@ -419,7 +472,14 @@ impl Model {
                     state.certified |= claim;
                     let chain = log.through(height);
                     state.forked |= !chain.extends(state.settled) && !state.settled.extends(chain);
+                    let announced = state.settled.announcements(epoch).count();
                     state.settled.adopt(chain);
+                    if state.settled.closing(epoch) == Some(height)
+                        || state.settled.announcements(epoch).count() > announced
+                            && !self.has(Error::EarlierWitnessCounts)
+                    {
+                        state.witnesses = 0;
+                    }
                 }
             }
         }
@@ -432,6 +492,7 @@ impl Model {
             let older = match (fault, state.spare) {
                 (Fault::Restart | Fault::RestartAll, _) => None,
                 (Fault::Wipe, _) => Some(self.empty_disk()),
+                (Fault::Revert, _) => Some(self.first_disk(id).rebooted()),
                 (Fault::Restore, spare) => spare.map(|(_, disk)| disk.rebooted()),
                 (Fault::Move, _) => {
                     let left = state.spare.replace((id as u8, it.disk));

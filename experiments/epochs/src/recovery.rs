@@ -68,7 +68,7 @@ pub(crate) fn steps<const N: usize>(
     }
 }
 
-pub(crate) fn take<const N: usize>(state: &mut State<N>, step: Step) {
+pub(crate) fn take<const N: usize>(model: &Model, state: &mut State<N>, step: Step) {
     match step {
         Step::Heartbeat { from, to } => {
             let (sender, mut must_stop) = (state.at[from], false);
@@ -100,6 +100,7 @@ pub(crate) fn take<const N: usize>(state: &mut State<N>, step: Step) {
             let disks = Vec::from_iter(suspects.map(|peer| state.at[peer].disk.disk_state));
             apply(state, id, |it, local| _ = it.begin_round(disks.into_iter(), local));
         }
+        Step::Answer { id, peer } if model.awaits_candidates(state, id, peer) => {}
         Step::Answer { id, peer } => {
             if let Some(Stage::Raising { above, .. }) = state.at[id].recovery().map(|it| it.stage) {
                 let raised = raised_above(above, hard_state(&state.at[peer].disk));

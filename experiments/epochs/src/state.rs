@@ -39,6 +39,8 @@ pub(crate) struct Disk {
     pub(crate) stamped: u16,
     /// Those that name the tenure of the boot marker beside this disk.
     pub(crate) marked: u16,
+    /// How many of this epoch's announcements and withdrawals it holds as final.
+    pub(crate) announcements: u8,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -72,6 +74,8 @@ pub(crate) struct Machine {
     pub(crate) signed: u128,
     /// Whether an honest operator would refuse to vouch for it.
     pub(crate) has_forgotten: bool,
+    /// The candidates that have known of no later epoch at some time in the second phase of its roll call.
+    pub(crate) unaware: Set,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -82,6 +86,8 @@ pub(crate) struct State<const N: usize> {
     pub(crate) faults_left: u8,
     /// Those whose disks have ever gone back.
     pub(crate) victims: Set,
+    /// The voters that have ever said that they hold the last final announcement on disk.
+    pub(crate) witnesses: Set,
     /// Only the check of progress uses this. Otherwise a machine is down by taking no steps.
     pub(crate) down: Set,
     /// The claims that a majority has signed. Any gateway may have seen that, or none.

@@ -16,7 +16,7 @@ The command lists all revocations before it waits.
 
 ## Test
 
-[`order_for_an_unstored_growth_lists_no_revocation.py`](../../../check/cases/order_for_an_unstored_growth_lists_no_revocation.py).
+`order_for_an_unstored_growth_lists_no_revocation.py`, until [that wait was removed](../../decisions/announced-growth.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A growth was called healthy although two earlier voters had never stored it
 
-**Status:** fixed, except for disks that stop in the moment of the change. The command then fails, and the status is degraded. Two attempts at that have failed.
+**Status:** fixed. Under rules 4 [a growth is announced first](../../decisions/announced-growth.md), which replaces the waits and the reports below.
 
 An independent test of the core found this. Five voters grew to seven, and the change released two that had been paused a moment before. `kestrel status` said "healthy", and that the two could be erased.
 After a power cut the other three started on old disks. The five served as the first epoch, and acknowledged a payment that was lost.

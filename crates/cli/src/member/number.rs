@@ -28,7 +28,7 @@ use crate::output::{digits, try_note};
 /// The client numbers of later steps lie from here to twice this, as those of orders do.
 const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 #[command(next_help_heading = "Numbering")]
 pub(super) struct Numbering {
     /// Your id for the payment, such as a UETR. It is paid at most once, so the command is safe to

@@ -68,7 +68,7 @@ async fn carry_out(command: Command, options: &RosterOptions, json: bool) -> Res
         }
     };
     let subject = ("observer", id.to_string());
-    options.apply(&current, Wanted { roster, dropped, promotes: false, subject, next }).await
+    options.apply(&current, Wanted { roster, dropped, subject, next }).await
 }
 
 fn list(Current { session, roster, .. }: &Current) -> Result<ExitCode> {

@@ -205,17 +205,6 @@ async fn submit(
     for (request, decision) in requests.iter().zip(result.iter().flatten()) {
         session.remember(&request.operation, *decision).await;
     }
-    // This wait can fail or be interrupted, so it comes after every revocation is listed.
-    for (request, decision) in requests.iter().zip(result.iter().flatten()) {
-        if let Operation::Admin(admin) = &request.operation
-            && let Admin::SetRoster { roster } = &**admin
-            && decision.outcome == Outcome::Settled
-            && super::roster::is_growth(&session.client.profile().keys(), roster)
-        {
-            let (_, roster) = super::roster_order::fetch(session).await?;
-            super::roster::await_stored(session, &roster).await?;
-        }
-    }
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
     report(nth, result.map(|all| all[nth]), earlier)
 }

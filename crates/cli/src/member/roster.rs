@@ -1,6 +1,5 @@
 //! `kestrel roster`: replaces voters, rotates their keys, and grows or shrinks the cluster while it serves.
 
-mod growth;
 mod holders;
 mod plan;
 
@@ -10,19 +9,16 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use kestrel_client::Profile;
 use kestrel_types::{
-    Epoch, PublicKey, ReplicaId, ReplicaKey, ReplicaMap, ReplicaRole, Roster, RosterEntry,
+    Epoch, PublicKey, REPLICAS_MAX, ReplicaId, ReplicaKey, ReplicaMap, ReplicaRole, Roster,
+    RosterEntry, RulesVersion,
 };
 use serde_json::json;
 
 use self::plan::Plan;
-pub(super) use self::{
-    growth::{await_stored, is_growth},
-    holders::Holders,
-    plan::Leeway,
-};
+pub(super) use self::{holders::Holders, plan::Leeway};
 use super::{
     newcomer::{Newcomer, unused_key},
-    roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},
+    roster_order::{Current, RosterOptions, Wanted, entry_json, fetch, rules},
     session::Session,
 };
 use crate::output::digits;
@@ -43,7 +39,7 @@ pub(crate) struct Args {
 enum Command {
     /// List the voters and the observers, and say which could vote in a next epoch.
     Show,
-    /// Admit new machines as observers, and write replica-N/ beside the profile for each.
+    /// Admit new machines as candidates for a vote, and write replica-N/ beside the profile for each.
     ///
     /// It needs authority/ beside the profile, and a copy of any replica's directory.
     Admit {
@@ -120,11 +116,23 @@ pub(super) async fn run(Args { command, options }: Args, json: bool) -> Result<E
 }
 
 async fn carry_out(command: Command, options: &RosterOptions, json: bool) -> Result<ExitCode> {
-    let current = options.read(json).await?;
+    let mut current = options.read(json).await?;
     let wanted = match command {
         Command::Show => return show(&current).await,
-        Command::Admit { machines, like } => admit(&current, machines, like),
-        Command::Change(change) => change.prepare(&current).await,
+        Command::Admit { machines, like } => admit(&current, machines, like).await,
+        Command::Change(change) => {
+            let wanted = change.prepare(&current).await.context("nothing was sent")?;
+            let Some(announcement) = current.announcement(&wanted.roster) else {
+                return options.apply(&current, wanted).await;
+            };
+            if let Some(end) = options.announce(&current, announcement).await? {
+                return Ok(end);
+            }
+            (current.profile, current.roster) = fetch(&current.session).await?;
+            let wanted = change.prepare(&current).await;
+            Ok(wanted
+                .context("the growth is announced, but was not sent: run the command again")?)
+        }
     };
     options.apply(&current, wanted.context("nothing was sent")?).await
 }
@@ -142,6 +150,16 @@ impl Current {
         roster
     }
 
+    /// The roster that must come first, if `next` is a growth that promotes a replica which is no candidate.
+    fn announcement(&self, next: &Roster) -> Option<Roster> {
+        let mut roster = self.roster.clone();
+        for id in self.roster.observers().iter().filter(|id| next.voters().contains(*id)) {
+            roster.replicas[id].role = ReplicaRole::Candidate;
+        }
+        let grows = next.voters().len() > self.profile.voters().ids().len();
+        (grows && roster != self.roster).then_some(roster)
+    }
+
     fn is_released(&self, id: ReplicaId) -> bool {
         is_released(&self.profile, &self.roster, id)
     }
@@ -155,13 +173,14 @@ async fn show(current: &Current) -> Result<ExitCode> {
             .extend(current.profile.replicas.get(id.index()).map(|it| &*it.address));
     }
     let mut text =
-        format!("Epoch {}\n\nreplica  role      ready  key           serves", roster.epoch.0);
+        format!("Epoch {}\n\nreplica  role       ready  key           serves", roster.epoch.0);
     let mut entries = Vec::new();
     for (id, RosterEntry { role, key, client_address, .. }) in roster.replicas.iter() {
         let role = match role {
             ReplicaRole::Voter => "voter",
-            ReplicaRole::Observer if current.is_released(id) => "released",
+            _ if current.is_released(id) => "released",
             ReplicaRole::Observer => "observer",
+            ReplicaRole::Candidate => "candidate",
         };
         let next_key = ready.get(id).filter(|it| *it != key).map(|it| hex::encode(it.to_bytes()));
         let (mut entry, is_ready) = (entry_json(&roster, id), ready.get(id).is_some());
@@ -172,7 +191,7 @@ async fn show(current: &Current) -> Result<ExitCode> {
         entries.push(entry);
         let (key, ready) = (hex::encode(key.to_bytes()), if is_ready { "yes" } else { "no" });
         text += &format!(
-            "\n{:>7}  {role:<10}{ready:<7}{key:.12}  {}",
+            "\n{:>7}  {role:<11}{ready:<7}{key:.12}  {}",
             id.0,
             client_address.escape_debug()
         );
@@ -184,7 +203,7 @@ async fn show(current: &Current) -> Result<ExitCode> {
     current.session.show(&json, text)
 }
 
-fn admit(
+async fn admit(
     current: &Current,
     machines: Vec<Keyed<Machine>>,
     like: Option<PathBuf>,
@@ -197,19 +216,19 @@ fn admit(
         ensure!(!ids.contains(&id), "two machines have the address of replica {id}");
         ids.push(id);
     }
+    // Announced now, a growth takes no order of its own for that.
+    if current.profile.voters().ids().len() < REPLICAS_MAX
+        && rules(&current.session).await? >= RulesVersion::V4
+    {
+        ids.iter().for_each(|id| roster.replicas[*id].role = ReplicaRole::Candidate);
+    }
     let next = format!(
         "take each replica-N beside the profile to its machine, put that machine's signing.key into it, \
          and run `kestrel start --config replica-N/replica.toml`. Once `kestrel roster show` calls them \
          ready, run `kestrel roster change --promote {}`, with --release or --drop for those that they replace",
         list(ids.iter().copied())
     );
-    Ok(Wanted {
-        roster,
-        dropped: Vec::new(),
-        promotes: false,
-        subject: ("replicas", list(ids.into_iter())),
-        next,
-    })
+    Ok(Wanted { roster, dropped: Vec::new(), subject: ("replicas", list(ids.into_iter())), next })
 }
 
 fn list(ids: impl Iterator<Item = ReplicaId>) -> String {
@@ -225,18 +244,13 @@ impl Change {
             (("voters", list(roster.voters().iter())), keys(&roster) != keys(&before));
         if closes {
             roster.epoch.0 += 1;
+            roster.withdraw_candidates();
         } else if roster.epoch == Epoch::FIRST {
             before.voters().iter().for_each(|id| _ = roster.replicas.remove(id));
         }
         let plan = Plan { session, profile, before: &current.roster, next: &roster };
         plan.await_safe(&self.leeway).await?;
-        Ok(Wanted {
-            roster,
-            dropped: self.drop.clone(),
-            promotes: !self.promote.is_empty(),
-            subject,
-            next: self.next_steps(),
-        })
+        Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps() })
     }
 
     /// Makes each change that has not been made yet.

@@ -8,13 +8,13 @@ use kestrel_api::handover;
 use kestrel_api::{json::encode, pb};
 use kestrel_client::{Error, Profile, ReplicaProfile};
 use kestrel_server::HANDOVERS_FILE;
-use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster};
+use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster, RulesVersion};
 use serde_json::{Value, json};
 
 use super::{
     number::{Numbering, undecided},
     proposal::Proposal,
-    roster::{Holders, await_stored},
+    roster::Holders,
     session::{Connection, Session},
 };
 use crate::{certificate, dropped::DroppedKeys, layout::Layout, lists, output::show};
@@ -72,8 +72,6 @@ pub(super) struct Wanted {
     pub(super) roster: Roster,
     /// The replicas whose keys are not to be kept here any longer.
     pub(super) dropped: Vec<ReplicaId>,
-    /// Whether it names new voters, and so may be a growth.
-    pub(super) promotes: bool,
     /// The name and the value of the field that says whom it is about.
     pub(super) subject: (&'static str, String),
     /// What to do afterwards.
@@ -101,8 +99,7 @@ impl RosterOptions {
 
     /// Sends or proposes the roster unless it is in force, and updates the files.
     pub(super) async fn apply(&self, current: &Current, wanted: Wanted) -> Result<ExitCode> {
-        let (session, Wanted { roster, dropped, promotes, subject, mut next }) =
-            (&current.session, wanted);
+        let (session, Wanted { roster, dropped, subject, mut next }) = (&current.session, wanted);
         let mut submitted = None;
         if roster != current.roster {
             let admin = Admin::SetRoster { roster };
@@ -121,11 +118,7 @@ impl RosterOptions {
             submitted = Some(ended);
         }
         let updated = self.update_files(current, &dropped).await;
-        let roster =
-            updated.context("the roster is changed, but not the profile: run the command again")?;
-        if promotes {
-            await_stored(session, &roster).await?;
-        }
+        updated.context("the roster is changed, but not the profile: run the command again")?;
         if !dropped.is_empty() {
             let holders = Holders::among(session, session.client.profile().voters().ids()).await;
             next += if next.is_empty() { "" } else { "; " };
@@ -141,7 +134,29 @@ impl RosterOptions {
         }
     }
 
-    async fn update_files(&self, current: &Current, dropped: &[ReplicaId]) -> Result<Roster> {
+    /// Sends or proposes the `roster` that announces a growth. Returns how the command ends, unless it can go on.
+    pub(super) async fn announce(
+        &self,
+        current: &Current,
+        roster: Roster,
+    ) -> Result<Option<ExitCode>> {
+        let (session, admin) = (&current.session, Admin::SetRoster { roster });
+        if self.proposal.is_wanted() {
+            let next = "this only announces the growth. After that, run this again with another \
+                        --propose FILE, for the growth itself";
+            return self
+                .proposal
+                .write(session, vec![admin], &[("next", next.into())])
+                .await
+                .map(Some);
+        }
+        Proposal::ensure_needless(session).await?;
+        // A given number is for the growth itself. No roster can be set twice, since each names its predecessor.
+        let ended = Numbering::default().submit(session, Operation::Admin(admin.into())).await?;
+        if ended.is_settled() { Ok(None) } else { ended.report(session, &[]).map(Some) }
+    }
+
+    async fn update_files(&self, current: &Current, dropped: &[ReplicaId]) -> Result<()> {
         let (mut profile, roster) = fetch(&current.session).await?;
         // The profile is about to forget every observer that an order has removed.
         let is_gone = |id: &ReplicaId| roster.replicas.get(*id).is_none() && !dropped.contains(id);
@@ -166,7 +181,7 @@ impl RosterOptions {
             handover::save(&home.join(HANDOVERS_FILE), &profile.handovers)?;
         }
         list_in(&mut profile, &roster);
-        certificate::replace(&self.connection.cluster.path(), &profile.to_toml()).map(|()| roster)
+        certificate::replace(&self.connection.cluster.path(), &profile.to_toml())
     }
 }
 
@@ -174,6 +189,11 @@ pub(super) async fn fetch(session: &Session) -> Result<(Profile, Roster)> {
     let roster = session.wait("the roster", session.client.next_roster()).await?;
     session.wait("the handovers", session.client.keys_through(roster.epoch)).await?;
     Ok((session.client.profile(), roster))
+}
+
+/// The rules in force.
+pub(super) async fn rules(session: &Session) -> Result<RulesVersion> {
+    Ok(session.wait("the newest header", session.client.header(None)).await?.0.next_rules)
 }
 
 /// Gives the profile those of the roster's observers that serve members. Released voters do not.

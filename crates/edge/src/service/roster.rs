@@ -29,9 +29,10 @@ impl Service {
                 );
                 return Err(retryable(ProblemCode::Stalled, detail));
             }
-            keys.check_change(next)
+            let status = self.gateway.current_status();
+            keys.check_change(next, status.final_header.next_rules)
                 .map_err(|why| Problem::new(ProblemCode::Invalid, why.to_string()))?;
-            keys.check_awake(next, self.gateway.current_status().ready.ids())
+            keys.check_awake(next, status.ready.ids())
                 .map_err(|why| retryable(ProblemCode::Stalled, why.to_string()))?;
         }
         Ok(())

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kestrel_types::{
-    Epoch, REPLICAS_MAX, Readiness, Refusal, ReplicaId, ReplicaKey, ReplicaMap, Roster, RosterId,
+    Epoch, REPLICAS_MAX, Readiness, Refusal, ReplicaId, ReplicaKey, ReplicaMap, ReplicaSet, Roster,
+    RosterId, RulesVersion, witnesses_needed,
 };
 
 use super::{Rules, Verdict, require};
@@ -18,23 +19,53 @@ impl Rules<'_> {
             self.require_same_voters(roster)?;
         } else {
             require(roster.epoch.0.checked_sub(1) == Some(epoch.0), Refusal::InvalidRoster)?;
+            require(roster.candidates().is_empty(), Refusal::InvalidRoster)?;
             require_ready(&voting_keys(roster), self.readiness.unwrap_or(&Readiness::default()))?;
+            if self.version >= RulesVersion::V4 {
+                self.require_announced(roster.voters())?;
+            }
         }
+        self.put_roster(roster.clone());
+        Ok(())
+    }
+
+    fn put_roster(&mut self, roster: Roster) {
         self.globals.roster = RosterId { epoch: roster.epoch, hash: roster.hash() };
-        let (table, row) = (&mut self.state.roster, RosterRow(Arc::new(roster.clone())));
+        let (table, row) = (&mut self.state.roster, RosterRow(Arc::new(roster)));
         if table.rows().is_empty() {
             table.push(row);
         } else {
             *table.edit(0) = row;
         }
-        Ok(())
     }
 
-    /// A restored cluster is in its first epoch, whichever the old one had reached.
+    /// A growth promotes only candidates, and needs so many of the present voters to have stored their names
+    /// that no minority of the `next` voters' number can forget them. None has stored a roster of this block.
+    fn require_announced(&self, next: ReplicaSet) -> Verdict {
+        let growth = self.readiness.filter(|it| next.len() > it.voters.ids().len());
+        let Some(Readiness { voters, ready, .. }) = growth else { return Ok(()) };
+        let (voters, candidates) = (voters.ids(), self.candidates());
+        let is_listed = |id| voters.contains(id) || candidates.contains(id);
+        require(next.iter().all(is_listed), Refusal::InvalidRoster)?;
+        let witnesses = voters.iter().filter(|id| ready.ids().contains(*id)).count();
+        let is_stored = self.globals.roster.hash == self.first_roster
+            && witnesses >= witnesses_needed(voters, next);
+        require(is_stored, Refusal::VoterNotReady)
+    }
+
+    fn candidates(&self) -> ReplicaSet {
+        self.state.roster.rows().first().map(|it| it.0.candidates()).unwrap_or_default()
+    }
+
+    /// A restored cluster is in its first epoch, whichever the old one had reached, and has announced no growth.
     pub(crate) fn forget_epochs(&mut self) {
         if self.epoch != Epoch::FIRST {
             (self.epoch, self.globals.roster) = (Epoch::FIRST, RosterId::default());
             *self.state.roster.edit(0) = RosterRow::default();
+        } else if !self.candidates().is_empty() {
+            let mut roster = Roster::clone(&self.state.roster[0].0);
+            roster.withdraw_candidates();
+            self.put_roster(roster);
         }
     }
 

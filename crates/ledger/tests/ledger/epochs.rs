@@ -116,3 +116,50 @@ fn a_restored_cluster_begins_in_the_first_epoch() {
     assert_eq!((state.header().epoch, state.globals().roster), (Epoch::FIRST, RosterId::default()));
     assert_eq!(*state.roster(), Roster::default());
 }
+
+/// Of the first epoch.
+fn announcement(candidates: &[u8]) -> Roster {
+    let mut roster = next_roster(Epoch::FIRST, Digest::default(), candidates);
+    roster.replicas.values_mut().for_each(|it| it.role = ReplicaRole::Candidate);
+    roster
+}
+
+#[test]
+fn a_growth_promotes_only_candidates_that_enough_voters_have_stored() {
+    const FIVE: &[u8] = &[0, 1, 2, 7, 8];
+    for (candidates, voters, ready, is_one_block, refusal) in [
+        (&[7, 8][..], FIVE, FIVE, false, None),
+        (&[7, 8, 9], &[0, 1, 7, 8, 9], &[0, 1, 2, 7, 8, 9], false, None),
+        (&[7, 8, 9], &[0, 1, 7, 8, 9], &[0, 1, 7, 8, 9], false, Some(VoterNotReady)),
+        (&[7, 8], FIVE, &[0, 1, 7, 8], false, Some(VoterNotReady)),
+        (&[7, 8], FIVE, FIVE, true, Some(VoterNotReady)),
+        (&[7, 9], FIVE, FIVE, false, Some(InvalidRoster)),
+        (&[], &[0, 7, 8], FIVE, true, None),
+    ] {
+        let (_, mut ledger, mut model) = start(0, SMALL, 1);
+        let first = announcement(candidates);
+        let rosters = [first.clone(), next_roster(Epoch(1), first.hash(), voters)];
+        let mut effects = Vec::new();
+        for (rosters, height) in rosters.chunks(1 + usize::from(is_one_block)).zip(1..) {
+            let block = proposal(height, ready, rosters);
+            effects.extend(execute(&mut ledger, &mut model, &block).effects);
+        }
+        assert_eq!(effects, [None, refusal].map(effect), "{voters:?} with {ready:?}");
+    }
+}
+
+#[test]
+fn a_closing_roster_lists_no_candidate() {
+    let (_, mut ledger, mut model) = start(0, SMALL, 1);
+    let mut roster = next_roster(Epoch(1), Digest::default(), &[0, 1, 2, 7]);
+    roster.replicas[ReplicaId(7)].role = ReplicaRole::Candidate;
+    let executed = execute(&mut ledger, &mut model, &proposal(1, &[0, 1, 2, 7], &[roster]));
+    assert_eq!(executed.effects, [effect(Some(InvalidRoster))]);
+}
+
+#[test]
+fn older_rules_read_no_candidate() {
+    let block = proposal(1, &[], &[announcement(&[7])]);
+    let read = [RulesVersion::V3, RulesVersion::V4].map(|it| block.open(it).batches.len());
+    assert_eq!(read, [0, 1]);
+}

@@ -135,6 +135,7 @@ pub fn boot<D: Disk>(
     }
     let mut space = Space::new(disk, options.space, reader.clone());
     let room = space.review(clock.monotonic, store.newest_bytes())?;
+    replica.handle(clock, execution.candidates());
     replica.handle(clock, Event::Floor(floor));
     replica.handle(clock, Event::Room(room));
     // That snapshot may be what filled the disk.

@@ -19,6 +19,7 @@ use kestrel_types::{
 
 pub(crate) use self::{earlier::EarlierHeaders, persist::Writer, speculate::Chain};
 use crate::{
+    candidates::Announcement,
     config::Tuning,
     context::Context,
     interface::{ArchiveJob, Command, ExecutionJob, Notice, WriteId},
@@ -47,6 +48,7 @@ pub(crate) struct Log {
     /// Set if the replica started from it, and not from a certified state.
     genesis: Option<BlockId>,
     pub(crate) writer: Writer,
+    pub(crate) announcement: Announcement,
     /// The final blocks that the archive has yet to take, with their sizes.
     unarchived: VecDeque<(Height, usize)>,
     unarchived_bytes: usize,
@@ -74,6 +76,7 @@ impl Log {
             unconfirmed_above: None,
             genesis,
             writer,
+            announcement: Announcement::default(),
             unarchived,
             unarchived_bytes: 0,
             is_sitting_out: false,
@@ -191,6 +194,7 @@ impl Log {
         let header = snapshot.header;
         self.enter_decided_term(snapshot.certificate.claim.block.term, cx.id());
         self.earlier.on_final(&header);
+        self.announcement.on_snapshot(header.height);
         if !self.chain.skip_to(header, cx.now) {
             self.earlier.truncate(header.height);
             self.withdrawn.clear();
@@ -296,7 +300,11 @@ impl Log {
             let own = (executed.block.id == certified).then(|| certificate.clone());
             blocks.push(FinalBlock { executed, certificate: own });
         }
-        self.writer.write_lazily(Record::Certificate(certificate), cx);
+        let record = Record::Certificate(certificate);
+        match blocks.iter().rev().find_map(|it| Announcement::of(&it.executed)) {
+            Some(news) => self.announcement = news.stored_by(self.writer.write(record)),
+            None => self.writer.write_lazily(record, cx),
+        }
         let blocks: Arc<[FinalBlock]> = blocks.into();
         // In this order: a read that the archive lets through must find the state as far along.
         cx.command(Command::Execute(ExecutionJob::Finalize(blocks.clone())));

@@ -179,11 +179,14 @@ impl Chain {
 
     /// The results of its blocks, once none is left that it can execute. It has signed no others.
     pub(crate) fn results(&self) -> Option<Vec<Arc<Executed>>> {
-        let results = self.slots.iter().flat_map(|slot| &slot.result);
         let is_done = self.executed == self.end().height
             || self.missing_rules().is_some()
             || self.closing.is_some();
-        is_done.then(|| results.map(|it| it.0.clone()).collect())
+        is_done.then(|| self.results_so_far().cloned().collect())
+    }
+
+    pub(crate) fn results_so_far(&self) -> impl Iterator<Item = &Arc<Executed>> {
+        self.slots.iter().flat_map(|slot| &slot.result).map(|(executed, _)| executed)
     }
 
     /// When execution was given the block that it is working on.

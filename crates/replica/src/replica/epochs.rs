@@ -4,7 +4,8 @@ use std::{mem, time::Duration};
 
 use kestrel_types::{
     Admin, DiskState, EPOCH_TERMS, Epoch, EpochEntry, Generations, GlobalsProof, Handover,
-    Operation, Readiness, Ready, Record, ReplicaId, ReplicaSet, Term, Transition,
+    Operation, Readiness, Ready, Record, ReplicaId, ReplicaSet, Roster, RulesVersion, Term,
+    Transition,
 };
 
 use super::Replica;
@@ -52,7 +53,7 @@ impl Replica {
                 && observer.marked.is_some_and(|write| write <= self.log.writer.synced())
         });
         (is_abreast && self.epochs.entering.is_none() && self.standing() == Standing::Active)
-            .then(|| self.epochs.ready(self.shell.peers.me()))?
+            .then(|| self.epochs.ready(self.shell.peers.me(), &self.log))?
     }
 
     /// The ways to the former voters that are in touch. They may hold history that no present one has yet.
@@ -379,8 +380,17 @@ pub(super) fn readiness(
     surveyors: &Surveyors,
     cx: &Context<'_>,
 ) -> Readiness {
-    let mut readiness =
-        ready_replicas(epochs.ready(cx.peers.me()), epochs, surveyors, cx.peers, cx.now);
+    let mut readiness = ready_replicas(
+        epochs.ready(cx.peers.me(), log),
+        (log, epochs),
+        surveyors,
+        cx.peers,
+        cx.now,
+    );
+    // No voter has shown that it has stored that roster.
+    if may_announce(log.chain()) {
+        readiness.ready = Default::default();
+    }
     // No observer has shown that it can run those rules.
     if may_change_rules(log.chain()) {
         let observers = readiness.ready.ids().iter().filter(|id| !cx.peers.voters().contains(*id));
@@ -400,6 +410,16 @@ pub(super) fn readiness(
     readiness
 }
 
+/// Whether a block that is not final sets a roster with candidates, or has yet to be executed and asks to.
+fn may_announce(chain: &Chain) -> bool {
+    let announces = |roster: Option<&Roster>| roster.is_some_and(|it| !it.candidates().is_empty());
+    chain.results_so_far().any(|it| announces(it.new_roster()))
+        || chain.blocks_after(chain.executed()).any(|block| {
+            let body = block.open(RulesVersion::NEWEST);
+            body.requests().any(|(_, it)| announces(it.operation.roster()))
+        })
+}
+
 /// Whether a block that is not final activates new rules, or has yet to be executed and asks to.
 fn may_change_rules(chain: &Chain) -> bool {
     let rules = chain.final_header().next_rules;
@@ -413,7 +433,7 @@ fn may_change_rules(chain: &Chain) -> bool {
 /// The present voters, and the replicas that say that they are ready. `own` is this replica's word.
 pub(super) fn ready_replicas(
     own: Option<Ready>,
-    epochs: &Epochs,
+    (log, epochs): (&Log, &Epochs),
     surveyors: &Surveyors,
     peers: &Peers,
     now: Duration,
@@ -421,9 +441,10 @@ pub(super) fn ready_replicas(
     let roster = epochs.verifier().roster_of(epochs.newest());
     let voters = roster.map(|it| it.voters().map(|id| it.replicas[id].key.clone()));
     let observers = surveyors.in_touch(now).map(|(it, ready)| (it.replica, ready));
+    let witnesses = peers.live(now).filter(|(_, it)| log.announcement.is_final_at(it.final_height));
     let others = observers
         .filter(|(id, _)| !peers.voters().contains(*id))
-        .chain(peers.live(now).map(|(id, heartbeat)| (id, heartbeat.ready.as_ref())));
+        .chain(witnesses.map(|(id, heartbeat)| (id, heartbeat.ready.as_ref())));
     let all = others.chain([(peers.me().replica, own.as_ref())]);
     let ready = all.filter_map(|(id, ready)| Some((id, ready?.clone()))).collect();
     Readiness { voters: voters.unwrap_or_default(), ready, successors: Vec::new() }

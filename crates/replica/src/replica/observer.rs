@@ -1,6 +1,7 @@
 //! Wires in [observers](crate::observer): this replica as one, and those that survey it.
 //!
-//! Nothing that an observer says reaches the voters' protocol. It can only ask.
+//! Nothing that an observer says counts in a quorum. It can only ask, and a [candidate](crate::candidates) can hold
+//! up a recovery round.
 
 use std::time::Duration;
 
@@ -28,13 +29,17 @@ impl Replica {
         self.mode.observer().is_some() || !self.shell.peers.voters().contains(peer)
     }
 
-    /// Takes a message from a process that is no peer. It can only ask, or answer a worker.
+    /// Takes a message from a process that is no peer. It can only ask, or answer a worker or an inquiry.
     pub(super) fn on_strangers_message(&mut self, Envelope { route, message, .. }: Envelope) {
         let back = self.shell.peers.route_to(route.from);
         let is_for_this_life = (route.to, route.timeline) == (back.from, back.timeline);
         match message {
             Message::Hello(challenge) => {
                 self.to_observers.push(back.carry(Message::Welcome(challenge)));
+            }
+            // A candidate follows into a new timeline only once that serves, so its word counts from any.
+            Message::Welcome(challenge) if route.to == back.from && route.epoch <= back.epoch => {
+                self.inquiry.on_unaware(route.from.replica, challenge);
             }
             Message::Pull(..) | Message::Archive(_) | Message::Snapshot(_)
                 if is_for_this_life && self.log.writer.is_timeline_synced() =>

@@ -97,6 +97,14 @@ impl Replica {
         {
             return voter.on_tail(from, (parent, blocks, end), &self.log, cx);
         }
+        // A disk that is known to have lost something is no witness, and may have missed a withdrawal.
+        let is_lost = self.mode.is_recovering() && self.disks.disk_state() == DiskState::Stale;
+        if let RecoveryRound::Raise { call, .. } = step
+            && !is_lost
+            && !self.inquiry.allows((from, call), self.log.announcement.candidates(), cx)
+        {
+            return;
+        }
         let is_fencing = self.mode.recovery_mut().is_some_and(|it| it.is_fencing());
         recovery::answer(from, &step, is_fencing, &mut self.log, cx);
         if self.mode.voter().is_some() && self.log.term() > term {
@@ -132,6 +140,7 @@ impl Replica {
             }
         }
         self.log.end_dispute();
+        self.inquiry.excuse(&order.incarnations);
         if let Some(catch_up) = self.mode.catch_up_mut() {
             catch_up.trust_survivors();
         }

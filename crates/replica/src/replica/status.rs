@@ -41,7 +41,7 @@ impl Replica {
         let (certified, latest_generation) =
             (self.certifier.certified(), self.disks.generations().latest());
         let Readiness { ready, .. } =
-            ready_replicas(self.ready(), &self.epochs, &self.surveyors, peers, now);
+            ready_replicas(self.ready(), (&self.log, &self.epochs), &self.surveyors, peers, now);
 
         self.in_role(Status {
             id,
@@ -86,7 +86,9 @@ impl Replica {
             gateways: peers.voters().iter().map(floor).collect(),
             holds_batches: self.gateway.holds_batches(),
             window_bytes: chain.bytes(),
-            waiting_for: peers.absent(now).filter(|_| disk.is_some()).collect(),
+            waiting_for: (peers.absent(now).filter(|_| disk.is_some()))
+                .chain(self.inquiry.silent(self.log.announcement.candidates(), now))
+                .collect(),
             support: peers.support(now),
             supported_rules: peers.supported_rules(),
             bootstrapped: self.disks.is_bootstrapped() || self.is_between_epochs(),

@@ -16,7 +16,6 @@ mod console;
 mod copies;
 pub(crate) mod diagnosis;
 mod gauges;
-pub(crate) mod growths;
 mod hosts;
 mod traffic;
 
@@ -44,7 +43,7 @@ use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use self::{copies::Copies, gauges::Gauges, growths::GrowthReport, hosts::Hosts};
+use self::{copies::Copies, gauges::Gauges, hosts::Hosts};
 use crate::{
     Config, Gateway, LinkDown, Report, Reports, runtime::dispatcher::Dispatcher, setup::host,
     write_secret,
@@ -146,8 +145,6 @@ impl Admin {
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
         tokio::spawn(self.clone().follow_roster());
         tokio::spawn(self.clone().keep_handovers());
-        let proofs = self.handovers_path.with_file_name(growths::FILE);
-        tokio::spawn(growths::keep_proofs(self.dispatcher.clone(), proofs));
         tokio::spawn(traffic::keep_summarizing(self.dispatcher.clone()));
         loop {
             let limit = traffic::latency_limit(&self.status());
@@ -222,9 +219,6 @@ impl Admin {
         let members_without_since = self.gateway.members_without_since();
         let membership = self.gateway.identity().membership();
         let outgrown = membership.keys.outgrown_voters(&membership.roster);
-        let growths = membership.keys.growths(&membership.roster);
-        let growths =
-            growths.map(|it| GrowthReport::new(it, |id| dispatcher.peers.final_height(id)));
         let globals = *dispatcher.metrics.globals.lock();
         let (only_key, is_closed_provisionally) = dispatcher.lockout.closing();
         Report {
@@ -252,7 +246,7 @@ impl Admin {
             source: status.source,
             closing_height: membership.keys.handovers().last().map(|it| it.header.height),
             outgrown_voters: outgrown.unwrap_or_default().iter().collect(),
-            growths: Some(growths.collect()),
+            unannounced_growths: membership.keys.unannounced_growths(&membership.roster),
             ordered: status.ordered,
             executed: status.executed,
             durable: status.durable,
@@ -361,10 +355,6 @@ async fn replaceable(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static s
         && !Copies(&admin.reports(), &[]).is_needless(Some(&admin.report(None)))
     {
         (StatusCode::SERVICE_UNAVAILABLE, "the voters may still need this disk's history\n")
-    } else if admin.gateway.identity().is_released()
-        && growths::unstored(admin.reports().values().flatten()).is_some()
-    {
-        (StatusCode::SERVICE_UNAVAILABLE, "too few of the earlier voters have stored a growth\n")
     } else if admin.status().role == ReplicaRole::Observer {
         (StatusCode::OK, "no promise rests on an observer's disk\n")
     } else if Copies(&admin.reports(), &admin.dispatcher.peers.observer_reports())

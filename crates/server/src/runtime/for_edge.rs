@@ -113,7 +113,7 @@ impl Read for LocalReplica {
             let unreachable_observers =
                 if dial_observers { peers.unreachable_observers().await } else { Vec::new() };
             PeerReports {
-                final_heights: peers.final_heights().map(|(_, height)| height).collect(),
+                final_heights: peers.final_heights().collect(),
                 members_without_since: members_without_since(&peers.reports()),
                 unreachable_observers,
             }

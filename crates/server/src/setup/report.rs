@@ -15,8 +15,6 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::admin::growths::GrowthReport;
-
 /// Each voter's report, or `None` if nobody has reached it.
 pub type Reports = ReplicaMap<Option<Report>>;
 
@@ -82,9 +80,9 @@ pub struct Report {
     /// The voters of an earlier epoch that all remain, although they are now fewer than a majority.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outgrown_voters: Vec<ReplicaId>,
-    /// The growths that old disks could undo, unless enough earlier voters have stored them.
-    #[serde(default)]
-    pub growths: Option<Vec<GrowthReport>>,
+    /// The growths before rules 4 that old disks could undo, unless enough earlier voters have stored them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unannounced_growths: Vec<kestrel_types::Growth>,
     /// Whether a client should use it.
     pub serving: bool,
     /// Its Raft term.
@@ -149,7 +147,7 @@ pub struct Report {
     /// How the filling of the gaps is going.
     #[serde(default)]
     pub history_copy: CopyProgress,
-    /// The replicas that its recovery round still needs, while it is suspect.
+    /// The voters that its recovery round still needs while it is suspect, and the candidates that any round needs.
     pub waiting_for: Vec<ReplicaId>,
     /// The peers that it cannot dial.
     pub links_down: Vec<LinkDown>,

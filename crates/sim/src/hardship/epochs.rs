@@ -2,6 +2,8 @@
 //!
 //! There are more machines than founding voters. The others begin as observers, and suffer the same faults.
 
+use std::time::Duration;
+
 use kestrel_replica::Event;
 use kestrel_types::{
     Admin, Epoch, Executed, Operation, ReplicaId, ReplicaRole, ReplicaSet, Roster, Verifier,
@@ -22,9 +24,18 @@ pub(crate) struct Changes {
     proposed: Vec<(Epoch, ReplicaSet)>,
     /// The last epoch whose beginning the nemesis has had its chance at.
     ambushed: Epoch,
+    /// The operator attends to a growth until then, and sends no other roster.
+    pub(super) busy_until: Duration,
+    /// Until then the nemesis rests, and the operator wants only to give every machine a vote.
+    pub(super) grows_until: Duration,
 }
 
 impl Changes {
+    /// Amid other faults, a growth is seldom accepted and set back. So some seeds begin with one.
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { grows_until: ms(if seed % 10 == 9 { 6000 } else { 0 }), ..Self::default() }
+    }
+
     /// The hardship that the replicas of this seed suffer meanwhile.
     pub(crate) fn companion(seed: u64) -> Option<Hardship> {
         use Hardship::{LongPause, LostMajority, RestoredMemory};
@@ -33,8 +44,11 @@ impl Changes {
 
     pub(crate) fn shape(scenario: &mut Scenario, seed: u64) {
         let mut rng = Rng::new(seed ^ u64::from_be_bytes(*b"rosters!"));
-        let (founders, machines) =
-            rng.pick(&[(1, 3), (3, 4), (3, 5), (3, 5), (3, 5), (3, 6), (5, 7), (7, 7)]);
+        let (founders, machines) = if Self::new(seed).grows_until.is_zero() {
+            rng.pick(&[(1, 3), (3, 4), (3, 5), (3, 5), (3, 5), (3, 6), (5, 7), (7, 7)])
+        } else {
+            rng.pick(&[(3, 5), (3, 5), (5, 7)])
+        };
         scenario.resize(machines);
         scenario.founders = founders;
         scenario.storm += ms(4000);
@@ -64,7 +78,7 @@ impl World {
         present.into_iter().chain(self.pending_rosters()).collect()
     }
 
-    fn pending_rosters(&self) -> impl Iterator<Item = ReplicaSet> {
+    pub(super) fn pending_rosters(&self) -> impl Iterator<Item = ReplicaSet> {
         let proposed = self.changes.proposed.iter();
         proposed.filter(|(epoch, _)| *epoch > self.chain.keys().epoch()).map(|(_, voters)| *voters)
     }
@@ -81,7 +95,15 @@ impl World {
     pub(super) fn change_voters(&mut self) {
         self.event_queue
             .after(self.rng.spread(ms(300), ms(2500)), Happening::Blow(Blow::ChangeVoters));
-        if self.pending_rosters().count() < 3 || self.rng.chance(0.3) {
+        let is_free = self.now() >= self.changes.busy_until;
+        if is_free
+            && self.now() < self.changes.grows_until
+            && self.voters().len() < self.scenario.replicas
+        {
+            let gateway = self.rng.pick(&self.clients.gateways);
+            return self.announce_growth(gateway, self.replicas().collect());
+        }
+        if is_free && (self.pending_rosters().count() < 3 || self.rng.chance(0.3)) {
             (0..self.rng.pick(&[1, 1, 2])).for_each(|_| self.propose_roster());
         }
         for replica in self.replicas() {
@@ -111,6 +133,16 @@ impl World {
         {
             return;
         }
+        // The ledger must refuse a growth that was not announced.
+        if voters.len() > self.voters().len() && self.rng.chance(0.9) {
+            return self.announce_growth(gateway, voters);
+        }
+        self.send_roster(gateway, voters);
+    }
+
+    /// Asks for a new epoch with these voters.
+    pub(super) fn send_roster(&mut self, gateway: ReplicaId, voters: ReplicaSet) {
+        let ready = self.status(gateway).map(|it| it.ready.ids()).unwrap_or_default();
         let (epoch, previous) = (Epoch(self.chain.keys().epoch().0 + 1), self.chain.roster_hash());
         let present = self.chain.keys().roster_of(self.chain.keys().epoch()).expect("it is known");
         let entry = |id| {

@@ -3,6 +3,7 @@
 
 mod epochs;
 mod fast_clock;
+mod growth;
 pub(crate) mod observers;
 mod rescue;
 mod restored;
@@ -59,6 +60,7 @@ pub(crate) enum Blow {
     Restore(restored::Step),
     Observers(observers::Step),
     ChangeVoters,
+    Growth(growth::Step),
     SpeedUpClock,
     KillLeader,
 }
@@ -110,6 +112,7 @@ impl World {
     pub(crate) fn plan_hardship(&mut self) {
         self.plan_observers();
         if self.changes_voters() {
+            self.nemesis.wait_until(self.changes.grows_until);
             self.event_queue.after(ms(1200), Happening::Blow(Blow::ChangeVoters));
         }
         let blow = match self.hardship {
@@ -130,6 +133,7 @@ impl World {
             Blow::Observers(step) => self.step_observers(step),
             _ if self.nemesis.is_retired() => {}
             Blow::ChangeVoters => self.change_voters(),
+            Blow::Growth(step) => self.step_growth(step),
             Blow::HoldUp => self.hold_up_a_block(),
             Blow::Pause => self.pause_for_long(),
             Blow::LoseMajority => self.lose_majority(),

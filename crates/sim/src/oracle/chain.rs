@@ -130,6 +130,10 @@ impl Chain {
         self.reference.final_state().globals().roster.hash
     }
 
+    pub(crate) fn roster(&self) -> Arc<kestrel_types::Roster> {
+        self.reference.final_state().roster()
+    }
+
     /// The handover with which an epoch began.
     pub(crate) fn handover_to(&self, epoch: Epoch) -> Option<&Handover> {
         self.keys.handovers().get(epoch.0.checked_sub(1)? as usize)

@@ -9,9 +9,7 @@ use kestrel_server::name_replicas;
 use kestrel_types::{ReplicaId, ReplicaKey, ReplicaMap, Roster};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{
-    ANSWER_MAX, Holders, POLL_INTERVAL, Session, growth::hanging_disks, is_released, ready,
-};
+use super::{ANSWER_MAX, Holders, POLL_INTERVAL, Session, is_released, ready, rules};
 
 /// A voter that was heard is not dropped until it has been silent this long. A running one has short gaps.
 const SILENCE_MIN: Duration = Duration::from_secs(2);
@@ -44,7 +42,7 @@ impl Plan<'_> {
         let Self { session, profile, before, next } = *self;
         let (keys, closes) = (profile.keys(), next.epoch > before.epoch);
         if closes {
-            keys.check_change(next)?;
+            keys.check_change(next, rules(session).await?)?;
         }
         let deadline = Instant::now() + Duration::from_secs(leeway.timeout.into());
         let mut heard = None;
@@ -69,9 +67,6 @@ impl Plan<'_> {
                     });
                     let answers = join_all(asked.map(|id| self.out_of_reach(id))).await;
                     obstacles.extend(answers.into_iter().flatten());
-                }
-                if obstacles.is_empty() {
-                    obstacles.extend(hanging_disks(session, &keys, next, ready.ids()).await?);
                 }
             }
             if obstacles.is_empty() {

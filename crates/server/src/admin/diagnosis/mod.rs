@@ -14,7 +14,7 @@ use kestrel_replica::Standing;
 use kestrel_types::{DiskState, ReplicaId, Term, Timestamp, quorum};
 use serde::Serialize;
 
-use super::{copies::Copies, growths};
+use super::copies::Copies;
 use crate::{ObserverReport, Report, Reports, setup::host::NO_BOOT_MARKER};
 
 /// A replica that takes longer than this over a block holds up whoever needs its vote.
@@ -270,6 +270,12 @@ impl Cluster<'_> {
         ids
     }
 
+    /// The candidates whose word a recovery round lacks.
+    fn silent_candidates(&self) -> Vec<ReplicaId> {
+        let is_awaited = |id: &ReplicaId| self.reached().any(|it| it.waiting_for.contains(id));
+        self.1.iter().map(|it| it.id).filter(is_awaited).collect()
+    }
+
     /// Why no transfer settles, and the way out.
     fn stall(&self) -> (String, String) {
         let (needed, reached, missing) =
@@ -330,8 +336,8 @@ impl Cluster<'_> {
 
     /// How so many more replicas can come to be trusted.
     fn way_to_trust(&self, lacking: usize, lost: &[ReplicaId]) -> String {
-        let awaited = self.holding_up();
-        if awaited.is_empty() {
+        let (awaited, candidates) = (self.holding_up(), self.silent_candidates());
+        if awaited.is_empty() && candidates.is_empty() {
             return "Every replica is up and in touch, so a roll call will settle that by itself. If it does not, \
                     mend the last leader's links to the others, or vouch for that leader if its disk is current."
                 .into();
@@ -339,10 +345,12 @@ impl Cluster<'_> {
         let mut way_out = format!(
             "A roll call would settle that, but it waits for {}. Start what is down on its own \
              disk, and mend what is named below.",
-            name_replicas(&awaited)
+            name_replicas(&[&awaited[..], &candidates].concat())
         );
         let gone = lost.len() + awaited.iter().filter(|id| !lost.contains(id)).count();
-        way_out += if gone < self.0.ids().quorum() {
+        way_out += if awaited.is_empty() {
+            " Only a candidate may know that the voters have grown, so do not empty its disk."
+        } else if gone < self.0.ids().quorum() {
             " If that is lost for good, stop it: an empty one on a new machine will do."
         } else {
             " If that is lost for good, a majority of the disks is: see `kestrel recover --help`."
@@ -410,15 +418,24 @@ impl Cluster<'_> {
         troubles
     }
 
+    /// A growth before rules 4 is safe once enough earlier voters have stored it. One that still votes and lacks
+    /// it is a trouble by itself, so only the released ones are in question.
     fn unstored_growth(&self) -> Option<String> {
-        let observers = self.1.iter().flat_map(|it| &it.report);
-        let (lacking, others) = growths::unstored(self.reached().chain(observers))?;
-        Some(format!(
-            "The cluster has grown, and a minority of old disks could undo that until it is stored by \
-             {lacking} more of the earlier voters: {}. Start those, and mend any disk that hangs. If one \
-             is gone for good, drop it with `kestrel roster change --drop`, and destroy its signing key.",
-            name_replicas(&others)
-        ))
+        let reports = self.reached().filter(|it| !it.unannounced_growths.is_empty());
+        reports.max_by_key(|it| it.final_height)?.unannounced_growths.iter().find_map(|growth| {
+            let has_stored = |it: &Report| it.final_height >= growth.closing_height;
+            let released = self.1.iter().filter(|it| it.is_released && growth.voters.contains(it.id));
+            let unproven = released.filter(|it| !it.report.as_ref().is_some_and(has_stored));
+            let unproven = Vec::from_iter(unproven.map(|it| it.id));
+            (growth.voters.len() < growth.needed + unproven.len()).then(|| {
+                format!(
+                    "The cluster grew before rules 4, and a minority of old disks could undo that unless \
+                     it is stored by {}. Start those, and mend any disk that hangs. If one is gone for \
+                     good, drop it with `kestrel roster change --drop`, and destroy its signing key.",
+                    name_replicas(&unproven)
+                )
+            })
+        })
     }
 
     fn unfinished_growth(&self) -> Option<String> {

@@ -56,7 +56,7 @@ fn cluster(sketch: &str) -> Reports {
             history_copy: Default::default(),
             closing_height: None,
             outgrown_voters: Vec::new(),
-            growths: None,
+            unannounced_growths: Vec::new(),
             history_gaps: Vec::new(),
             history_floor: Height(1),
             members_without_since: Vec::new(),
@@ -287,25 +287,22 @@ fn voters_are_copying_the_history_that_only_a_released_voter_holds() {
     }
 }
 
-/// Five voters have grown to seven, and have released replica 7.
+/// Five voters have grown to seven under rules 3, and have released replicas 7 and 8. The second is down.
 #[test]
-fn a_growth_is_healthy_only_once_enough_earlier_voters_have_stored_it() {
+fn an_unannounced_growth_is_healthy_only_once_enough_earlier_voters_have_stored_it() {
     let voters = [0, 1, 2, 7, 8].map(ReplicaId).into_iter().collect();
     let growth = kestrel_types::Growth { voters, needed: 4, closing_height: Height(500) };
-    for (released, remembered, is_safe) in
-        [("F", 0, true), ("C", 400, false), ("-", 400, false), ("-", 500, true)]
-    {
+    for (released, is_safe) in [("F", true), ("C", false), ("-", false)] {
         let mut reports = cluster("FFFLFFF");
-        for (id, height) in [(0, remembered), (1, 0)] {
-            let known = growths::GrowthReport::new(growth, |_| Height(height));
-            reports[ReplicaId(id)].as_mut().unwrap().growths = Some(vec![known]);
-        }
-        let id = ReplicaId(7);
-        let report = cluster(released)[ReplicaId(0)].clone().map(|it| Report { id, ..it });
-        let other = ObserverReport { id, address: "there".into(), is_released: true, report };
-        let Diagnosis { health, erasable, advice, .. } = Diagnosis::of(&reports, &[other]);
-        assert_eq!([health == Health::Healthy, erasable == [id]], [is_safe; 2], "{advice:?}");
-        assert_eq!(advice[0].contains("1 more of the earlier voters: replicas 7 and 8"), !is_safe);
+        reports[ReplicaId(0)].as_mut().unwrap().unannounced_growths = vec![growth];
+        let others = [(7, released), (8, "-")].map(|(id, state)| {
+            let id = ReplicaId(id);
+            let report = cluster(state)[ReplicaId(0)].clone().map(|it| Report { id, ..it });
+            ObserverReport { id, address: "there".into(), is_released: true, report }
+        });
+        let Diagnosis { health, erasable, advice, .. } = Diagnosis::of(&reports, &others);
+        assert_eq!([health == Health::Healthy, !erasable.is_empty()], [is_safe; 2], "{advice:?}");
+        assert_eq!(advice[0].contains("it is stored by replicas 7 and 8"), !is_safe);
     }
 }
 
