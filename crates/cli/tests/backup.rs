@@ -186,6 +186,8 @@ async fn after_a_restore_no_new_payment_gets_the_number_of_a_lost_one() -> Resul
     for words in [pay, &repeat, &repeat] {
         assert_eq!(command(&new, &old, words)?["verdict"], "settled");
     }
+    assert!(is_recovered(pay_invoices(&new, &["new", "lost"]).await));
+    assert_eq!(balance(&new.client(BANK)?).await?, FUNDS - 203);
     pay_invoices(&new, &["new", "lost", "kept"]).await?;
     assert_eq!(balance(&new.client(BANK)?).await?, FUNDS - 303);
     Ok(())
@@ -353,7 +355,10 @@ async fn an_old_name_that_a_restore_lost_is_not_told_of_another_names_payment() 
     assert_eq!(pay_by_name(&new, &other, "invoice").await?, Outcome::Settled);
     administer(&new, Admin::RetireClients { member: BANK, first: 7, last: 7 }).await?;
     let again = pay_by_name(&new, &converted, "old").await;
-    assert!(again.as_ref().is_err_and(|it| it.to_string().contains("old copy")), "{again:?}");
+    assert!(
+        again.as_ref().is_err_and(|it| it.to_string().contains("never sent again")),
+        "{again:?}"
+    );
     Ok(())
 }
 
@@ -390,6 +395,7 @@ async fn what_a_retired_logbook_was_told_does_not_count_after_another_restore() 
     let later = back_up_without_history(&old).await?;
 
     let first = restore(&old, earlier).await?;
+    assert!(is_recovered(pay_by_name(&first, &active, "other").await));
     assert_eq!(pay_by_name(&first, &active, "other").await?, Outcome::Settled);
     administer(&first, Admin::RetireClients { member: BANK, first: 7, last: 7 }).await?;
     assert_eq!(pay_by_name(&first, &idle, "other").await?, Outcome::Settled);
@@ -852,4 +858,9 @@ async fn a_backup_that_is_forged_under_the_same_sums_is_neither_sound_nor_restor
         assert!(!restored.join("cluster.toml").exists());
     }
     Ok(())
+}
+
+/// Whether a logbook has reported a name that a restore may have lost.
+fn is_recovered<T>(end: Result<T>) -> bool {
+    end.is_err_and(|it| it.downcast_ref() == Some(&kestrel_client::Error::Recovered))
 }

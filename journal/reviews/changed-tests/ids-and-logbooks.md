@@ -14,7 +14,8 @@
 | Tests of `unknown_offer`, and of `too_old` for an answer | They expect the answer that is never final. The simulator and the outside check demand that no retained end came before it. | The answer has no place any more, so they compare with the first attempt's place, or with what was acknowledged before the call. |
 | The simulator's oracle of ids | It allows no id a second use. | It used to allow one under a new number. |
 | The random stories of logbooks | They submit a reported name again, and allow the error of a lost name of 0.1.0. | They no longer excuse two seeds that paid a name twice. |
-| `logbook_with_many_gaps_never_pays_again`, `replayed_logbook_pays_a_refused_name`, `a_payment_that_only_some_replicas_call_too_old_*` | They first take the report of the lost names. | All that follows is unchanged. |
+| `logbook_with_many_gaps_never_pays_again`, `replayed_logbook_pays_a_refused_name`, `a_payment_that_only_some_replicas_call_too_old_*`, `after_a_restore_no_new_payment_*`, `what_a_retired_logbook_was_told_*` | They first take the report of the lost names. | All that follows is unchanged. |
+| `an_old_name_that_a_restore_lost_*` | It expects the error of a lost name of 0.1.0, and not that of an old copy. | It still demands an error, and never the other name's outcome. |
 | `a_reader_of_the_log_is_told_once_*`, `reader_of_the_log_is_barred_after_a_second_recovery` | The reader names its timeline, and a new client is asked too. | The client no longer chooses one. |
 | Tests of sending the fence, of stray answers and of pages from 0.2.0; `old_clients_cannot_read_*`, `old_feed_stops_*`, `logbook_with_many_gaps_is_too_old_*`, `previous_release_cannot_return_*`, `previous_release_pays_no_file_*` | Deleted. | Their code is gone. An old fence is still read, and that is tested. |
 | `one_wrong_clock_judges_the_close_of_a_day` | Its replicas' clocks are set to noon. | Its set-up failed before 10:00 UTC, when tomorrow has begun nowhere. It now always meets the case that it is about. |
