@@ -1,4 +1,4 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """Net settlement of a currency is proposed twice, and both files are approved. The first is submitted, and a later
 order makes the currency prefunded.
 

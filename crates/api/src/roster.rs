@@ -47,8 +47,8 @@ fn entry(entry: pb::RosterEntry) -> Result<(ReplicaId, RosterEntry), Invalid> {
     }
     let key = <[u8; 32]>::try_from(public_key).map_err(|_| Invalid("a public key is 32 bytes"))?;
     let role = match (votes, candidate.unwrap_or_default()) {
-        (true, true) => return Err(Invalid("a voter is no candidate")),
-        (true, false) => ReplicaRole::Voter,
+        // A program promotes a candidate by setting `votes` in the entry that it has read.
+        (true, _) => ReplicaRole::Voter,
         (false, true) => ReplicaRole::Candidate,
         (false, false) => ReplicaRole::Observer,
     };

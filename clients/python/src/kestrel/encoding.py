@@ -179,7 +179,7 @@ def _settlement(it: operation_pb2.RecordSettlement) -> bytes:
 def roster_hash(roster: operation_pb2.Roster) -> bytes:
     message = b"kestrel roster v1" + u64(roster.epoch) + sized(roster.previous, 32)
     for entry in roster.replicas:
-        role = entry.votes + 2 * entry.candidate
+        role = 1 if entry.votes else 2 * entry.candidate
         message += u64(entry.replica) + bytes([role]) + sized(entry.public_key, 32)
         message += _text(entry.peer_address) + _text(entry.client_address)
     return blake3(message).digest()

@@ -1,9 +1,12 @@
 //! Orders that change a setting. A later command may take such a change back, so a second copy could put it in
 //! force again. Equal proposals therefore get equal numbers, and the ledger takes them for one request.
 
-use kestrel_client::{Client, Error, Freshness};
+use std::pin::pin;
+
+use futures_util::TryStreamExt;
+use kestrel_client::{Client, Error, Freshness, Position};
 use kestrel_types::{
-    AccountStatus, Admin, MemberId, ORDER_CLIENTS, Operation, Request, Seq, codec,
+    AccountStatus, Admin, Currency, MemberId, ORDER_CLIENTS, Operation, Request, Seq, codec,
 };
 
 /// Of the client numbers that an order's commands hash to, so many are tried.
@@ -20,6 +23,7 @@ fn setting(operation: &Operation) -> Option<&Admin> {
             | Admin::SetOfferLimit { .. }
             | Admin::SetFrozen { .. }
             | Admin::SetBlocked { .. }
+            | Admin::SetSettlementModel { .. }
             | Admin::ConfirmDate { .. }
     )
     .then_some(admin)
@@ -74,6 +78,9 @@ pub(super) async fn has_changed(operator: &Client, order: &[Request]) -> Result<
                 member(id).await?.offers_max == offers_max
             }
             Admin::SetPolicy { policy } => member(MemberId::OPERATOR).await?.policy == policy,
+            Admin::SetSettlementModel { currency, model } => any_position(operator, currency)
+                .await?
+                .is_none_or(|it| it.settlement_model == Some(model)),
             _ => true,
         };
         if !is_in_force {
@@ -81,4 +88,16 @@ pub(super) async fn has_changed(operator: &Client, order: &[Request]) -> Result<
         }
     }
     Ok(false)
+}
+
+/// Only its positions show a currency's settlement model.
+async fn any_position(operator: &Client, currency: Currency) -> Result<Option<Position>, Error> {
+    let mut pages = pin!(operator.members(Freshness::Linearizable));
+    while let Some(page) = pages.try_next().await? {
+        let mut positions = page.items.into_iter().flat_map(|member| member.positions);
+        if let Some(found) = positions.find(|it| it.currency == currency) {
+            return Ok(Some(found));
+        }
+    }
+    Ok(None)
 }
