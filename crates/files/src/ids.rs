@@ -15,8 +15,8 @@ pub(crate) enum IdSource {
     Unique,
     /// A `TxId` or a `RtrId`, which its sender may use again on another day.
     Transaction,
-    /// This text in the `id` column.
-    Column(String),
+    /// Any other text in the `id` column.
+    Column,
     /// The file's name, and a payment's paying account, payee and reference, or the payment that is returned.
     Made,
 }

@@ -32,6 +32,7 @@ pub(super) fn read(
         let has_last_bic = row.columns().last() == Some("bic");
         let guarded: &[_] = if has_last_bic { &["from", "to"] } else { &["from", "to", "bic"] };
         row.check_unshifted(row.columns().skip_while(|it| *it != "amount"), guarded)?;
+        check_one_reading(&row, directory).map_err(|why| FileError::at(row.line, why))?;
         let item = payment(&row, directory, terms, &mut ids);
         items.push(item.map_err(|why| FileError::at(row.line, why))?);
         open_row = (may_name_other_accounts(&row) || may_have_lost_a_uuid(&row, &items))
@@ -50,6 +51,25 @@ pub(super) fn read(
         is_late: false,
         lacks_total: terms.total.is_none(),
         items,
+    })
+}
+
+/// A row whose text has split, and which omits a blank last cell, has the right length and amount. Its accounts have then
+/// moved to the right, so it is refused if a cell there could be one.
+fn check_one_reading(row: &Row<'_>, directory: &Directory) -> Result<(), String> {
+    let is_text = |it: &&str| ["reference", "name", "id"].contains(it) && row.text(it).is_some();
+    let mut columns = row.columns().skip_while(|it| *it != "amount");
+    let Some(text) = columns.find(is_text) else { return Ok(()) };
+    let columns = Vec::from_iter(columns);
+    let Some(at) = columns.iter().rposition(|it| ["from", "to"].contains(it)) else {
+        return Ok(());
+    };
+    let mut later = columns[at + 1..].iter().filter_map(|it| row.text(it));
+    later.find(|it| directory.resolve(&party(it, None)).is_ok()).map_or(Ok(()), |cell| {
+        let account = columns[at];
+        Err(format!(
+            "`{cell}` would be its `{account}` if its `{text}` holds the delimiter: move the column `{account}` before `{text}`"
+        ))
     })
 }
 
@@ -171,7 +191,7 @@ fn payment(
     }
     let (id, source) = match row.text("id").map(|text| (text.parse(), text)) {
         Some((Ok(id), _)) => (id, IdSource::Unique),
-        Some((Err(_), text)) => (PaymentId::from_name(text), IdSource::Column(text.into())),
+        Some((Err(_), text)) => (PaymentId::from_name(text), IdSource::Column),
         None => ids.of_row(terms.message_id.as_deref().unwrap_or_default(), &from, &to, reference),
     };
     let [instruction, end_to_end] =

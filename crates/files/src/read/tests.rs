@@ -247,9 +247,14 @@ fn what_a_total_cannot_show_is_refused() {
         assert_eq!(meaning(file(rows))[0].1.money().unwrap().0, Amount(500), "{rows}");
     }
     assert_refused("from;amount;name;to;id\n1;7;Mill;203;305;\n", "line 2 has more cells");
+    assert_refused(
+        "from;amount;name;to;id;\n1;7;Mill;203;305;\n",
+        "move the column `to` before `name`",
+    );
     for text in [
         "from;to;name;amount;reference\n1;2;Ann;25,00;4711;\n",
-        "from;amount;name;to;id;\n1;7;Mill;203;305;\n",
+        "from;amount;name;to;id;\n1;7;Mill;203;A305;\n",
+        "from;amount;to;name;id;\n1;7;203;Mill;305;\n",
         "from,amount,to\n1,5,\"201\"",
         "from,amount,to\n1,5,201\n,,",
         "from,amount,to\n1,5,NL91ABNA0417164300",

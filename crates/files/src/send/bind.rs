@@ -93,7 +93,7 @@ impl Run<'_> {
 fn needs_claim(Item { origin, .. }: &Item) -> bool {
     match origin.source {
         IdSource::Transaction => true,
-        IdSource::Unique | IdSource::Column(_) => origin.is_payer_pooled || origin.is_payee_pooled,
+        IdSource::Unique | IdSource::Column => origin.is_payer_pooled || origin.is_payee_pooled,
         IdSource::Made => origin.is_payer_pooled,
     }
 }

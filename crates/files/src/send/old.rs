@@ -6,14 +6,17 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::Timestamp;
-use kestrel_client::{Error, Recorded};
-use kestrel_types::{Height, Operation, PaymentId, RulesVersion};
+use kestrel_api::Cursor;
+use kestrel_client::{Error, FeedEntry, Recorded};
+use kestrel_types::{Height, Operation, PaymentId, Place, RulesVersion};
 
 use super::{Run, SendError, age, claim};
-use crate::{FileError, Item, ids::IdSource};
+use crate::{FileError, ids::IdSource};
 
 /// So many rows are sought. It is as many as release 0.3.0 claimed the ids of.
 const PROBES_MAX: usize = 32;
+/// If the member's feed has more entries than this between a file's date and its upgrade, the file counts as old.
+const ENTRIES_MAX: usize = 100_000;
 
 /// What the ledger shows of an unclaimed name.
 pub(super) enum Past {
@@ -43,7 +46,7 @@ impl Run<'_> {
             return Ok(Past::Unknown);
         }
         let (newest, _) = self.client.header(None).await?;
-        if file.is_csv() && self.may_have_had_no_name(newest.next_rules).await? {
+        if file.is_csv() && self.may_have_had_no_name().await? {
             return Ok(Past::Unknown);
         }
         let is_old = match (newest.next_rules, file.is_csv()) {
@@ -84,7 +87,7 @@ impl Run<'_> {
     }
 
     /// Whether CSV with ids may have been sent without a name, before the member upgraded its command.
-    async fn may_have_had_no_name(&mut self, rules: RulesVersion) -> Result<bool, Error> {
+    async fn may_have_had_no_name(&mut self) -> Result<bool, SendError> {
         let items = &self.file.items;
         if items.iter().all(|it| it.origin.source.is_made()) {
             return Ok(false);
@@ -93,17 +96,56 @@ impl Run<'_> {
             Ok(Some(place)) => place,
             // All that is retained is newer.
             Ok(None) | Err(Error::TooOld) => return Ok(false),
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
         };
-        // From rules 4 on, their activation dates the file instead.
-        if rules < RulesVersion::V4
-            && items.iter().any(may_be_respelt)
-            && self.file.created <= Some(age::time_of(self.client, Some(upgraded.height)).await?)
-        {
+        let found = self.find_many(self.ids_of(0..items.len()), false).await?;
+        if found.values().any(|it| it.decision.place < upgraded) {
             return Ok(true);
         }
-        let found = self.find_many(self.ids_of(0..items.len()), false).await?;
-        Ok(found.values().any(|it| it.decision.place < upgraded))
+        // No spelling shows whether a spreadsheet has rewritten an id, but that leaves the amount as it was.
+        let (oldest, _) = self.client.header(Some(self.since.height().next())).await?;
+        let is_old = oldest.rules < RulesVersion::V4 && self.has_sent_an_amount(upgraded).await?;
+        // Without a date, that may be the only reason.
+        Ok(is_old && self.created().map(|_| true)?)
+    }
+
+    /// Whether the amount of a row with a text for its id may have been sent since the file's date, and before `end`.
+    async fn has_sent_an_amount(&self, end: Place) -> Result<bool, Error> {
+        let rows = self.file.items.iter().filter(|it| it.origin.source == IdSource::Column);
+        let amounts = HashSet::<_>::from_iter(rows.filter_map(|it| Some(it.action.money()?.0)));
+        if amounts.is_empty() {
+            return Ok(false);
+        }
+        let is_like_a_row = |FeedEntry { sent, place, .. }: &FeedEntry| {
+            let sent = sent.as_ref().map(|it| &it.request.operation).filter(|_| *place < end);
+            sent.filter(|it| it.payment_id().is_some())
+                .is_some_and(|it| it.transfers().iter().any(|it| amounts.contains(&it.amount)))
+        };
+        let height = self.first_block_since_created(end.height).await?;
+        // Only a cursor from a replica names its timeline.
+        let now = self.client.feed_from_now().await?.cursor();
+        let (mut feed, mut count) = (self.client.feed(Cursor { height, ..now }), 0);
+        while feed.cursor().height <= end.height && feed.cursor() < now {
+            let entries = Box::pin(feed.next_page()).await?.entries;
+            count += entries.len();
+            if count > ENTRIES_MAX || entries.iter().any(is_like_a_row) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The first retained block that is not dated before the file, or the one after `last`.
+    async fn first_block_since_created(&self, last: Height) -> Result<Height, Error> {
+        let (mut low, mut high) = (self.since.height().next().0, last.next().0);
+        while let Some(created) = self.file.created.filter(|_| low < high) {
+            let middle = low.midpoint(high);
+            match age::time_of(self.client, Some(Height(middle))).await? < created {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        Ok(Height(low))
     }
 
     /// Whether the file was made before the last retained block of older rules than these.
@@ -140,17 +182,4 @@ impl Run<'_> {
             ))
         })
     }
-}
-
-/// Whether this row's id has a form in which spreadsheets and encodings write others: `7`, `Okt 27`, `TRUE` or `M?ller`.
-fn may_be_respelt(item: &Item) -> bool {
-    let IdSource::Column(text) = &item.origin.source else { return false };
-    let words = text.split(|it: char| !it.is_ascii_alphabetic()).filter(|it| !it.is_empty());
-    let has_day_or_year = text.split(|it: char| !it.is_ascii_digit()).any(|it| it.len() == 2);
-    let is_a_value = match Vec::from_iter(words)[..] {
-        [] | ["TRUE" | "FALSE" | "AM" | "PM"] => true,
-        [month] => has_day_or_year && month.len() >= 3 && month.contains(char::is_lowercase),
-        _ => false,
-    };
-    is_a_value || !text.is_ascii() || text.contains('?')
 }
