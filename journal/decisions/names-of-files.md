@@ -31,7 +31,7 @@ The ids and digests are unchanged. What is missing is a claim: 0.2.0 made none, 
 | One of those ids or claims exists | old |
 | It is dated before the last block of rules 2, or is CSV from before the last block of rules 3 once rules 4 are active | old |
 | It is CSV with an id that was paid before the member's claim of its upgrade | old |
-| Under rules 3, it is CSV that is not dated after that claim, with an id that a spreadsheet or an encoding may have written | old |
+| It is CSV with texts for ids, and the member sent one of those rows' amounts between its date and that claim, on a ledger that retains older rules | old |
 
 The date is found by bisecting the headers, which takes one read on a ledger that never had older rules. Messages are not dated against rules 4, since 0.3.0 left claims of them, and a local `CreDtTm` would make every message of 14 hours old.
 
@@ -44,6 +44,18 @@ The first design had five holes, which were found by reading it:
 - Of two runs of one new file, the slower found the other's payments and called the file old. A refusal now reads the claims again.
 
 Cases on real processes then broke the first of those fixes twice. It knew only English months, so it now goes by the form of a date. And it ended with rules 4, although a member may keep the command of 0.3.0 beyond them, so each member now claims its own upgrade.
+
+## A respelt id keeps its amount
+
+A [review](../reviews/files-and-settlements.md) broke the guess by form a third time, with `5-Jan`. Any text can be another's respelling, so the guess is gone.
+
+| Option | Result |
+|---|---|
+| Call all CSV with ids old that is dated before the member's claim | Every member's first file needs `--late`, and under rules 3 every file needs `--created` |
+| **Read the member's feed from the file's date to that claim, for a row's amount** | A file is old only if it could have been paid. One with no date is asked for it. A file that is made after the claim reads nothing |
+| Compare the payee too | A newer directory or a corrected IBAN would hide the row |
+
+The reading stops after 100,000 entries, and the file then counts as old. A ledger that retains no older rules is exempt, or a member that had paid by program would have its first CSV refused there.
 
 ## Can a new identity be recognised?
 
@@ -60,4 +72,4 @@ So it stands for a new name with new ids, and for a later date given bounded sta
 
 It does **not** cover a file that the command of 0.2.0 sends after rules 2 have ended, and whose ids then all change. A debit's id can be made again from the name, and 0.3.0 found most such files so.
 That search read up to 10,000 entries for every new file, and still missed a corrected IBAN. It was deleted by choice, and `file_of_an_unupgraded_sender_is_paid_again.py` shows the cost.
-The same holds for unnamed CSV that an earlier command sends under rules 4, if every sampled id is then respelt. It comes back under a new name with new ids.
+The same holds for unnamed CSV that an earlier command sends after the member's claim of its upgrade, or on a ledger that retains only rules 4, if every sampled id is then respelt. It comes back under a new name with new ids.

@@ -25,7 +25,7 @@ A genesis has its total in minor units for each currency, which names the curren
 | The damage | The reader |
 |---|---|
 | A title names another currency | demands the currency of any file with a title. `sep=;` is no title |
-| A text splits between the amount and a later account | refuses a surplus cell there, and rows of unequal length. If every row is split and omits its last cell, the file has the bytes of a sound one |
+| A text splits between the amount and a later account | refuses a surplus cell there, and rows of unequal length. A row that is split and omits its last cell has the bytes of a sound one, so it also refuses any row in which a later cell could be that account |
 | The file is cut in its last account, or before a `bic` that makes a number a bank's customer | demands the last line break. An IBAN checks itself. The directory has no total, and gets the same checks |
 | The file is cut in a UUID, which a program may pay too | demands the last line break |
 | The file is cut in any other id, or in a reference | pays the right amount to the right payee. The whole file is then a changed one, and is not paid again |

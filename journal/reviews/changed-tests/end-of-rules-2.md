@@ -1,6 +1,6 @@
 # Tests that changed with the end of rules 2
 
-**Status:** not yet checked.
+**Status:** checked in part.
 
 **Summary:** The release before this one is now 0.3.0, and [rules 2 end by themselves](../../decisions/end-of-rules-2.md). Cases were ported where their promise stands, and deleted where they needed a running replica or command of 0.2.0 beside this release.
 
@@ -19,3 +19,5 @@
 | `previous_release_cannot_close_ahead_of_utc` | Deleted. | It ran the command of 0.2.0 against this release. |
 | `an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_retained` | It fills the table of the trial rules, where it waited a minute under rules 2. | It demands the same answers. |
 | `program_closes_tomorrow_by_a_slip`, `snapshot_crosses_an_epoch` | Their `day settle` has `--move-no-balance`. | The command now needs that [confirmation](../../decisions/settlement-models.md), and sends the same request. |
+
+A reviewer who wrote none of this read the changes to the cases and under `crates/*/tests`, and found them as this page says. That reviewer ran none of them for this, and read neither the deleted cases nor the simulator, the outside check or the unit tests. One change is missing above: `lost_block_of_the_operators_stops_every_search` still fails, now because the old skip index is dropped.

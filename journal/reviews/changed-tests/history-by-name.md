@@ -15,3 +15,5 @@
 | `rehearsal_without_the_operators_certificate_is_refused.py` | It is deleted, since a rehearsal is no longer guessed. | `restore_beside_a_running_cluster_gives_up_its_payments.py` covers a missing certificate. |
 | `restore_of_a_backup_overlooks_the_archive.py`, `a_restore_compares_the_archives_end_with_what_else_is_known` | What passed with `--ends-at`, or with a warning, must now be refused. | They demand more. |
 | `blocks_that_expired_while_a_replica_was_down_do_not_count_as_lost`, and two unit tests of the migration's floor | They demanded a floor above the gap. They now demand that the blocks below it reach a backup, and that naming the gap makes the cluster healthy. | The old blocks are verified in a backup, where they were only found as a file. |
+
+A reviewer who wrote none of this read the changes to the cases and under `crates/*/tests`, and found them as this page says. That reviewer ran none of them for this, and read neither the deleted cases nor the simulator, the outside check or the unit tests. `ending` and `giving_up` take the height from the program itself, so only the cases that state a height check that it is right.

@@ -1,6 +1,6 @@
 # Tests that changed with `since`, answers to offers and logbooks
 
-**Summary:** Cases about retention moved from rules 2 to the trial rules, and tests of deleted fallbacks went. Nobody else has checked these yet.
+**Summary:** Cases about retention moved from rules 2 to the trial rules, and tests of deleted fallbacks went.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -18,3 +18,5 @@
 | `a_reader_of_the_log_is_told_once_*`, `reader_of_the_log_is_barred_after_a_second_recovery` | The reader names its timeline, and a new client is asked too. | The client no longer chooses one. |
 | Tests of sending the fence, of stray answers and of pages from 0.2.0; `old_clients_cannot_read_*`, `old_feed_stops_*`, `logbook_with_many_gaps_is_too_old_*`, `previous_release_cannot_return_*`, `previous_release_pays_no_file_*` | Deleted. | Their code is gone. An old fence is still read, and that is tested. |
 | `one_wrong_clock_judges_the_close_of_a_day` | Its replicas' clocks are set to noon. | Its set-up failed before 10:00 UTC, when tomorrow has begun nowhere. It now always meets the case that it is about. |
+
+A reviewer who wrote none of this read the changes to the cases and under `crates/*/tests`, and found them as this page says. That reviewer ran none of them for this, and read neither the deleted cases nor the simulator, the outside check or the unit tests. Every case that fills the table of ids also runs under the trial rules, so none holds only because nothing was forgotten.

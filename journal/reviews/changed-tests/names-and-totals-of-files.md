@@ -2,7 +2,7 @@
 
 **Summary:** Cases of files now name CSV and state its total. Those that expected an edit to be paid expect a refusal, and then follow its advice.
 
-The reasons are in [names](../../decisions/names-of-files.md) and [totals](../../decisions/totals-of-files.md). Nobody else has checked these changes yet.
+The reasons are in [names](../../decisions/names-of-files.md) and [totals](../../decisions/totals-of-files.md).
 
 | Tests | The change | Why it is as strict |
 |---|---|---|
@@ -18,3 +18,10 @@ The reasons are in [names](../../decisions/names-of-files.md) and [totals](../..
 | `claims.txt` | Four claims that are no longer made have gone, but for the id of one that is still read | The other lines are unchanged, and so is `ids.txt` |
 | `a_row_is_not_shifted_onto_an_id…` | The rest is paid only with `--late` | The shifted file is refused even with it |
 | `file_cut_in_its_last_uetr_is_paid_twice` | Its member first sends another file | Its id was otherwise paid before the member's upgrade, which refused the sound twin as old |
+
+## The check
+
+A reviewer who wrote none of this read the changes to the cases that use `files_kit.py`, to `operating/files.rs` and to the genesis tests. They are as strict, but for the weakness that the table admits.
+Each case of damaged CSV demands that its sound twin pay exactly, and each refused edit is followed by a way on that pays. No case that held at 0.3.0 is now expected to fail.
+
+That reviewer then changed one unit test, which nobody else has checked. `what_a_total_cannot_show_is_refused` read `1;7;Mill;203;305;` as sound, though those are also the bytes of a split name. It now demands a refusal, and that two twins be read.
