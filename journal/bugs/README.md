@@ -11,47 +11,22 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [The restore of a backup overlooked the archive and the old disks](backup/backup-is-compared-with-nothing.md) | partly fixed |
-| [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | open |
-| [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
-| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | open |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | open |
 | [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
-| [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
-| [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
-| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
-| [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | open |
-| [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
-| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
-| [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
-| [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
-| [A row whose id was changed by hand was paid again](files/id-changed-by-hand.md) | partly fixed |
-| [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
-| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
-| [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
-| [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
-| [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | partly fixed |
-| [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
+| [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
-| [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
-| [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
-| [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | partly fixed |
-| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
+| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | open |
 | [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | partly fixed |
-| [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | partly fixed |
 | [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
-| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
-| [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
@@ -63,13 +38,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
-| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
-| [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 
 ## Backup
 
@@ -84,7 +57,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
 | [The archiver never uploaded over a thin line](backup/archiver-on-a-thin-line.md) | fixed |
 | [The archiver spoilt a backup that it was pointed at](backup/archiver-spoils-a-backup.md) | fixed |
-| [The restore of a backup overlooked the archive and the old disks](backup/backup-is-compared-with-nothing.md) | partly fixed |
+| [The restore of a backup overlooked the archive and the old disks](backup/backup-is-compared-with-nothing.md) | fixed |
 | [A backup left out a block that an observer held](backup/backup-overlooks-observers.md) | fixed |
 | [A disk with a handover that a recovery gave up was not restored](backup/disk-with-a-given-up-handover.md) | fixed |
 | [An earlier timeline failed its audit, and the loss of its first snapshot went unnoticed](backup/earlier-timelines-first-snapshot.md) | fixed |
@@ -152,9 +125,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
 | [K23: A logbook took its copy's command, or a retirement, for its own answer](clients/logbook-wrote-names-before-its-check.md) | fixed |
 | [An old name that a recovery had lost was told of another name's payment](clients/lost-old-name-is-told-of-another-payment.md) | fixed |
-| [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | open |
+| [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
-| [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
+| [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | fixed |
 | [The minimal client missed later voters that have moved](clients/minimal-client-and-moved-voters.md) | fixed |
 | [The minimal client never found new voters](clients/minimal-client-misses-new-voters.md) | fixed |
 | [A mistimed call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
@@ -224,7 +197,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [A repeated removal deleted the next observer's key](command-line/repeated-removal-deletes-a-key.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
-| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | partly fixed |
+| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
 | [An order that ends a second overdraft was refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
@@ -294,19 +267,19 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
+| [An account at the named bank was paid at another](files/account-at-another-bank.md) | fixed |
 | [The accounts of early versions of a message were passed over](files/accounts-of-early-versions.md) | fixed |
-| [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
+| [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | fixed |
 | [An answer with a wrong amount accepted an old offer](files/answer-to-an-old-offer.md) | fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
-| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
-| [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | open |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
+| [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | fixed |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
-| [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
-| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
+| [K17: A corrected file was paid again](files/corrected-file.md) | fixed |
+| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | fixed |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
-| [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
+| [K31: A file that was cut short is paid in part](files/cut-file.md) | fixed |
 | [A file that was cut within a cell paid wrongly, or twice](files/cut-in-a-last-cell.md) | fixed |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
@@ -314,17 +287,18 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [A message that was exported again a day later was paid again](files/exported-again-a-day-later.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
-| [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
+| [An id with a month in another language was paid again](files/foreign-months.md) | fixed |
 | [Sound rows were refused as split amounts](files/full-rows-are-called-split.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
 | [A listed IBAN under `Othr` paid the settlement account](files/iban-under-othr.md) | fixed |
-| [A row whose id was changed by hand was paid again](files/id-changed-by-hand.md) | partly fixed |
+| [A row whose id was changed by hand was paid again](files/id-changed-by-hand.md) | fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
 | [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
-| [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
-| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
+| [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | fixed |
+| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | fixed |
 | [Ctrl-C said nothing of what was sent](files/interrupted.md) | fixed |
+| [A statement gave a TxId that the payment never had](files/invented-transaction-id.md) | fixed |
 | [A late file with added rows was paid again](files/late-file-with-more-rows.md) | fixed |
 | [A paid offer was reported as RJCT](files/late-rejection.md) | fixed |
 | [A like row was paid beside a conflict](files/like-row-beside-a-conflict.md) | fixed |
@@ -335,6 +309,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A message that gained UETRs was paid again](files/message-that-gains-uetrs.md) | fixed |
 | [Round millions were paid as thousands](files/millions-with-an-apostrophe.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
+| [A mobile number was paid as an account](files/mobile-number.md) | fixed |
 | [A message id past retention barred every later file](files/name-past-retention.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [A row whose offer is open under another UETR is reported as rejected](files/offer-whose-uetr-moved.md) | fixed |
@@ -344,21 +319,21 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A message without one of two like rows was refused](files/one-of-two-like-rows.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [A point after the currency paid a thousandth](files/point-after-a-currency.md) | fixed |
-| [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
+| [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [A redated file was paid out of order](files/redated-file-is-paid-out-of-order.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
-| [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
+| [A message was paid again once its rows had other ids](files/regenerated-ids.md) | fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
-| [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | partly fixed |
+| [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | fixed |
 | [A report rejected a row that was paid](files/renumbered-paid-row-is-rejected.md) | fixed |
 | [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
-| [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
+| [Renumbered rows were paid again](files/renumbered-rows.md) | fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
 | [A file with no name was paid again once its ids were respelt](files/respelt-ids.md) | fixed |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
-| [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
+| [A return that named its bank in RtrChain went to another](files/return-chain.md) | fixed |
 | [A settled return was rejected once its payment was past retention](files/return-outlives-its-payment.md) | fixed |
 | [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
 | [A repeated return within one bank was refused](files/return-within-a-bank.md) | fixed |
@@ -375,7 +350,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Three sound files were refused](files/sound-files-refused.md) | fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
-| [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
+| [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
 | [A blank cell hid a split amount, and quotation marks were missed](files/split-amounts-and-quotation-marks.md) | fixed |
 | [A statement in an unlisted currency was a hundred times too large](files/statement-currency.md) | fixed |
@@ -421,7 +396,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
-| [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | partly fixed |
+| [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
 | [A cut by a lost key's file drops a sound key's payment](recovery/cut-by-a-lost-keys-file-drops-a-sound-keys-payment.md) | fixed |
 | [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
 | [A cut drops all that a key paid before it revoked itself](recovery/cut-drops-all-that-a-key-paid-before-it-revoked-itself.md) | fixed |
@@ -432,7 +407,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A cut raised the floor over its own new blocks](recovery/cut-raises-the-floor.md) | fixed |
 | [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | fixed |
 | [A cut undoes the revocation of the key that it names](recovery/cut-undoes-the-revocation-of-the-key-that-it-names.md) | fixed |
-| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
+| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | open |
 | [`recover` called a later voter's empty disk sound](recovery/empty-later-voter-is-called-sound.md) | fixed |
@@ -449,7 +424,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
-| [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | partly fixed |
+| [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | fixed |
 | [A key's own revocation is never listed if its answer is lost](recovery/own-revocation-without-an-answer-is-never-listed.md) | fixed |
 | [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
 | [The printed `open` leaves a removed observer in the roster](recovery/printed-open-leaves-a-removed-observer-in-the-roster.md) | fixed |
@@ -535,7 +510,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | fixed |
-| [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
+| [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
@@ -544,7 +519,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [K48: One lost block stopped every plain transfer](retention/lost-block-stops-plain-transfers.md) | fixed |
 | [The record of a recovery hid archived payments that it had kept](retention/new-timeline-hides-kept-blocks.md) | fixed |
-| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | fixed |
 | [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
 | [The kept half of a pack that a recovery had cut was miscounted](retention/pack-that-a-recovery-cut.md) | fixed |
@@ -561,7 +536,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
 | [The second return of a batch was too old](retention/second-return-of-a-batch.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
-| [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
+| [A short archive was restored without a word](retention/short-archive-is-restored.md) | fixed |
 | [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
 | [A payment that a restore lost could not be sent again with its `since`](retention/since-of-a-lost-block.md) | fixed |
 | [A day that was never closed was called too old](retention/skipped-day-is-too-old.md) | fixed |
@@ -663,7 +638,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
 | [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
 | [The second ordering of a batch hid the first, or reversed it](server/second-ordering-hides-the-first.md) | fixed |
-| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
+| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | fixed |
 | [K60: Withdrawals and settlements used a currency up for good](server/supply-is-used-up.md) | fixed |
 
 ## Storage
@@ -738,7 +713,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
 | [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
 | [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
-| [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
+| [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | fixed |
 | [One flipped bit made the migration delete a segment](upgrades/migration-passes-over-a-damaged-segment.md) | fixed |
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
 | [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | fixed |

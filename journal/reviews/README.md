@@ -10,7 +10,9 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [The last check of the promises of release 0.3.0](check-of-release-0-3.md). No record that could be judged showed a lost or a second payment. One storm left a record that could not be judged.
 - [The checks of the promises, up to release 0.1.0](earlier-checks-of-the-promises.md). The runs and the verdicts of each check from 34ee6a8 to fb52435d, with the promises as they were worded then.
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
+- [A second review of files, settlement models and the new indexes](files-and-settlements.md). Two ways in which CSV paid wrongly are ended. Nothing was found in the settlement models, or in making the indexes of 0.2.0 again.
 - [Review: payment files, live feeds and the filters of payment ids](files-feeds-and-id-filters.md).
+- [Five arguments that a loss cannot be ended](five-arguments.md). The core of each argument stands. But several known issues that were filed under them are costs that could be paid, and not impossibilities, so they must not be stated as such.
 - [Following the manual from a fresh clone](following-the-manual.md). The guides and the runbook for a lost site work, and no slip lost or doubled money. Copied `curl` lines could give a signing key away, and three pieces of advice in an emergency were wrong. All are fixed.
 - [The fourth check of release 0.2](fourth-check-of-release-0-2.md). Aimed cases found four bugs, of which two paid twice. All four are fixed. On the final code no answer was wrong, at a million transfers a second too, but one run gave up waiting for a flood.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.

@@ -10,6 +10,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
+- [Tests that the announced growth changed](announced-growth.md).
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
 - [The case of a blackout with a broken link pays through the follower](blackout-pays-through-the-follower.md).
@@ -21,7 +22,9 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
 - [Tests that changed when more doubtful amounts were refused](doubtful-amounts.md). Two unit tests of the CSV reader gave it files that are now refused.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
+- [Tests that changed with the end of rules 2](end-of-rules-2.md). The release before this one is now 0.3.0, and [rules 2 end by themselves](../../decisions/end-of-rules-2.md). Cases were ported where their promise stands, and deleted where they needed a running replica or command of 0.2.0 beside this release.
 - [Tests that changed with epochs](epochs.md). The log's pinned digest changed, and two simulator or ledger fixtures learnt of epochs. No older fault test's limits or seeds changed.
+- [Equal proposals became one request](equal-orders.md).
 - [The rival executors' test of openings](executors-openings.md). `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
 - [Tests that changed with the fixes for fast and corrected clocks](fast-and-corrected-clocks.md). Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reader found them as strict, but the new family loose: it has no upgrades and few other faults.
 - [Tests that changed when logbooks began to fill lost refusals](filled-refusals.md). Two tests demanded that nothing be sent for a refused name after a recovery. They now demand exactly one transfer of zero.
@@ -30,6 +33,8 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
+- [Tests that changed when history came to be given up only by name](history-by-name.md). `floor raise` and `restore` must now name what they give up, and an archiver's key is bounded.
+- [Tests that changed with `since`, answers to offers and logbooks](ids-and-logbooks.md). Cases about retention moved from rules 2 to the trial rules, and tests of deleted fallbacks went.
 - [The id of a row that names its payee by IBAN](ids-of-files.md). `the_ids_that_are_made_never_change` expects the payee's IBAN in one of its four names, where it expected the account. It is as strict.
 - [Tests changed for ids past retention](ids-past-retention.md).
 - [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
@@ -40,6 +45,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 - [The outside check no longer accepts `invalid` for a mistimed transfer](mistimed-is-not-invalid.md). The outside check now holds every `INVALID_ARGUMENT` to its promise, and expects the rest of a batch to be mistimed under rules 3.
 - [One claim in `claims_never_change` has another name](name-of-an-id-claim.md).
+- [Tests that changed with the names and totals of files](names-and-totals-of-files.md). Cases of files now name CSV and state its total. Those that expected an edit to be paid expect a refusal, and then follow its advice.
 - [Tests that relied on a logbook writing a name at once](names-written-after-the-check.md). A logbook now writes a new name only after its check, so tests that need the name in the file write it explicitly.
 - [Tests changed now that observers count as holders of blocks](observers-ways-out.md).
 - [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
