@@ -308,7 +308,7 @@ impl Client {
     }
 
     fn doubt(&self, id: ReplicaId) {
-        self.0.shared.doubted.fetch_or(1 << id.0, Ordering::Relaxed);
+        self.0.shared.doubt(id);
         self.nudge();
     }
 }

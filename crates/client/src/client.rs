@@ -1,7 +1,7 @@
 //! The handle that applications hold.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -56,10 +56,25 @@ pub struct Stats {
     pub overloads: u64,
     /// How often it gave up on the replica that it was using.
     pub failovers: u64,
+    /// How many messages with batches it has sent.
+    pub messages: u64,
     /// The longest that a busy replica has asked it to leave between sends.
     pub send_interval_max: Duration,
     /// The longest time from losing its last usable replica to having one again, or until now.
     pub unconnected_max: Duration,
+}
+
+impl Shared {
+    /// For a client that signs with `key`, and begins in the profile's timeline.
+    pub(crate) fn of_member(profile: &Profile, key: &MemberKey, options: Options) -> Self {
+        let mut shared = Self::new(options.bounded(), Arc::default());
+        shared.signer = Signer::new(key, profile.cluster, options.signature_lifetime);
+        let timeline = profile.timeline.clone().unwrap_or_default();
+        for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
+            shared.token.enter(TimelineId::of(profile.cluster, term), Height(0), &shared.coverage);
+        }
+        shared
+    }
 }
 
 impl Client {
@@ -90,12 +105,7 @@ impl Client {
         options: Options,
     ) -> Result<Self, Error> {
         let directory = Directory::new(profile, Dialer::new(profile, Some(key), certificate)?)?;
-        let mut shared = Shared::new(options.bounded(), Arc::default());
-        shared.signer = Signer::new(key, profile.cluster, options.signature_lifetime);
-        let timeline = profile.timeline.clone().unwrap_or_default();
-        for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
-            shared.token.enter(TimelineId::of(profile.cluster, term), Height(0), &shared.coverage);
-        }
+        let shared = Shared::of_member(profile, key, options);
         Ok(Self::start(shared, Bearer::new(key), key.identity, directory, Asked::Voters))
     }
 
@@ -198,16 +208,8 @@ impl Client {
 
     /// What the client has met so far.
     pub fn stats(&self) -> Stats {
-        let routes = self.0.routes.borrow();
-        Stats {
-            unconnected_max: routes.unconnected_max(),
-            replica: routes.view.usable.first().copied(),
-            overloads: self.0.shared.overloads.load(Ordering::Relaxed),
-            failovers: self.0.shared.failovers(),
-            send_interval_max: Duration::from_micros(
-                self.0.shared.send_interval_us_max.load(Ordering::Relaxed),
-            ),
-        }
+        let replica = self.0.routes.borrow().view.usable.first().copied();
+        Stats { replica, ..self.0.shared.stats() }
     }
 
     /// What is wrong with each replica that the client cannot use just now.

@@ -224,6 +224,13 @@ async fn read(
     page.unwrap_or(Ok(None))?.ok_or_else(|| Status::unavailable("the feed stopped"))
 }
 
+impl FeedPage {
+    /// A page as a replica sent it, and the cursor that follows it.
+    pub fn from_wire(page: pb::FeedPage) -> Result<(Self, Cursor), Error> {
+        Ok(decode(page)?)
+    }
+}
+
 fn decode(page: pb::FeedPage) -> Result<(FeedPage, Cursor), Invalid> {
     let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
     let entries = page.entries.into_iter().map(entry).collect::<Result<_, _>>()?;

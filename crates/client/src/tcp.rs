@@ -54,6 +54,12 @@ impl Tcp {
         probe_after(&stream, PROBE_INTERVAL)?;
         Ok(Self { stream, answered: Some(answered) })
     }
+
+    /// For a connection on which the replica has answered.
+    pub(crate) fn into_std(self) -> io::Result<std::net::TcpStream> {
+        probe_after(&self.stream, OPEN_IDLE_MAX)?;
+        self.stream.into_std()
+    }
 }
 
 fn probe_after(stream: &TcpStream, idle: Duration) -> io::Result<()> {

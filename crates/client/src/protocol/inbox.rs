@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::{BATCH_REQUESTS_MAX, Outcome, Place, Request, TimelineId};
+use kestrel_types::{BATCH_REQUESTS_MAX, Height, Outcome, Place, Request, TimelineId};
 
 use crate::error::Error;
 
@@ -61,6 +61,12 @@ impl From<u64> for Origin {
 }
 
 impl Origin {
+    /// For payment ids that were first sent after `height` was final.
+    #[must_use]
+    pub fn since(self, height: Height) -> Self {
+        Self { since: Some(height.0), ..self }
+    }
+
     pub(crate) fn named(client: u64, timeline: TimelineId, after_height: u64) -> Self {
         Self { client, timeline: Some(timeline), is_named: true, after_height, since: None }
     }
