@@ -3,7 +3,7 @@
 
 use std::{io, net::TcpStream, sync::Arc};
 
-use kestrel_types::{Height, MemberKey, ReplicaId, Verifier};
+use kestrel_types::{MemberKey, ReplicaId, Verifier};
 use rustls::ClientConnection;
 
 use crate::{Error, Options, Profile, directory::Directory, protocol::Shared, tls::Dialer};
@@ -35,10 +35,5 @@ impl Parts {
         id: ReplicaId,
     ) -> impl Future<Output = io::Result<(TcpStream, ClientConnection)>> + Send + use<> {
         self.directory.known().endpoints[id].clone().connect_without_http()
-    }
-
-    /// As [`Client::token`](crate::Client::token).
-    pub fn token(&self) -> Height {
-        Height(self.shared.token.get())
     }
 }

@@ -4,6 +4,7 @@
 
 use foldhash::HashMap;
 use kestrel_types::{AccountId, Amount, Balance, MemberId, Operation, Outcome, Refusal, Transfer};
+use rayon::prelude::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Payment {
@@ -103,23 +104,28 @@ impl Books {
         })
     }
 
-    /// Likewise, but it only reserves the money.
-    pub(crate) fn reserve(&mut self, sender: MemberId, payment: Payment, claimed: Outcome) -> bool {
-        self.judge_refusal(sender, payment, claimed).unwrap_or_else(|| {
-            *self.reserved.entry(payment.from).or_default() += payment.amount.0;
-            claimed == Outcome::Settled
-        })
+    /// Reserves the money of a payment that breaks no rule.
+    pub(crate) fn reserve(&mut self, payment: Payment) {
+        *self.reserved.entry(payment.from).or_default() += payment.amount.0;
     }
 
-    pub(crate) fn settle_reserved(&mut self, payment: Payment) {
+    /// Ends a reservation, and pays it if it `is_accepted`.
+    pub(crate) fn release(&mut self, payment: Payment, is_accepted: bool) {
         let left =
             self.reserved.remove(&payment.from).unwrap_or(0).saturating_sub(payment.amount.0);
         self.reserved.extend((left > 0).then_some((payment.from, left)));
-        self.pay(payment);
+        if is_accepted {
+            self.pay(payment);
+        }
     }
 
     /// If the payment breaks a rule, whether the ledger refused it for one that it breaks.
-    fn judge_refusal(&self, sender: MemberId, payment: Payment, claimed: Outcome) -> Option<bool> {
+    pub(crate) fn judge_refusal(
+        &self,
+        sender: MemberId,
+        payment: Payment,
+        claimed: Outcome,
+    ) -> Option<bool> {
         let Payment { from, to, amount } = payment;
         let payer = self.get(from);
         let reserved = i128::from(self.reserved.get(&from).copied().unwrap_or(0));
@@ -145,14 +151,13 @@ impl Books {
 
     /// Describes each way in which a list of all balances differs from the books.
     pub(crate) fn compare(&self, listed: &[(AccountId, Balance)], mut differs: impl FnMut(String)) {
-        for &(account, balance) in listed {
-            let expected = self.get(account).map(|(_, balance)| balance);
-            if expected != Some(balance) {
-                differs(format!("has {balance} in account {account}, not {expected:?}"));
-            }
+        let expected = |account| self.get(account).map(|(_, balance)| balance);
+        let unlike = listed.par_iter().filter(|it| expected(it.0) != Some(it.1));
+        for &(account, balance) in unlike.collect::<Vec<_>>() {
+            differs(format!("has {balance} in account {account}, not {:?}", expected(account)));
         }
         let mut accounts: Vec<_> = listed.iter().map(|&(account, _)| account).collect();
-        accounts.sort_unstable();
+        accounts.par_sort_unstable();
         accounts.dedup();
         if accounts.len() != self.accounts {
             differs(format!("lists {} accounts, not {}", accounts.len(), self.accounts));

@@ -7,7 +7,7 @@ use kestrel_types::{Height, ReplicaId};
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::{load::Tally, measure};
+use super::{measure, tally::Tally};
 use crate::cluster::Cluster;
 
 /// A replica has caught up once it serves and is final as far as the others were this long ago.
@@ -72,8 +72,8 @@ pub fn run(args: &Args) -> Result<Report> {
         snapshots_installed: episode.snapshots_installed,
         catchup_s: ((end - start) / 1000) as f64 / 1e3,
         // The first second holds the failover of that site's members.
-        worst_site_p99_down_ms: findings.worst_site_p99_ms(start.min(1_000_000)..start, |_| true),
-        worst_site_p99_ms: findings.worst_site_p99_ms(start..end, |_| true),
+        worst_site_p99_down_ms: findings.worst_site_p99_ms(start.min(1_000_000)..start),
+        worst_site_p99_ms: findings.worst_site_p99_ms(start..end),
         wrong: bench.waits.wrong,
         bench,
     })

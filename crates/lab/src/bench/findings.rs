@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::Result;
 use kestrel_types::MemberId;
-use rayon::prelude::*;
 
 use super::{
     args::Args,
@@ -16,129 +15,58 @@ use super::{
     closes,
     faults::Happened,
     observe::Observed,
-    offers::{Offers, Step},
     record,
-    report::{CloseReport, FaultReport, HeavyReport, Report, SiteReport},
-    traffic::{RowId, Traffic},
-    waits::{Moment, Sample, Samples, Waits, recovery},
+    report::{CloseReport, FaultReport, HeavyReport, RealReport, Report, SiteReport},
+    waits::{Group, Moment, Samples, Waits, recovery},
 };
-use crate::cluster::site_of;
 
 /// A finished run.
 pub(super) struct Findings<'a> {
     args: &'a Args,
     observed: Observed,
     audit: Audit,
-    samples: Samples,
     timeline: Vec<Moment>,
-    /// With `--offers`, each payment from when it was due until both sides knew its outcome.
-    payments: Option<Samples>,
 }
 
 impl<'a> Findings<'a> {
-    /// Holds each answer against the log, and writes the files that were asked for.
-    pub(super) fn new(
-        args: &'a Args,
-        traffic: &dyn Traffic,
-        observed: Observed,
-        mut audit: Audit,
-    ) -> Result<Self> {
-        let answers = &observed.tally.answers;
-        let is_wrong =
-            |id| answers.get(id).is_some_and(|(told, _)| Some(told) != audit.replay.truth(id));
-        let heavy_members = args.load.heavy_members();
-        let sample = |id: RowId| {
-            let (due_us, member) = traffic.heading(id);
-            let answered_us = answers.get(id).map(|(_, at_us)| at_us);
-            let wait_us = answered_us.unwrap_or(observed.gave_up_us).saturating_sub(due_us);
-            (due_us < observed.end_us && observed.stats.contains_key(&member)).then(|| Sample {
-                due_us,
-                wait_us: wait_us.try_into().unwrap_or(u32::MAX),
-                site: site_of(member, observed.sites) as u8,
-                answered: answered_us.is_some(),
-                wrong: is_wrong(id),
-                heavy: traffic.is_heavy(id),
-                bystander: heavy_members.as_ref().is_none_or(|heavy| !heavy.contains(&member)),
-            })
-        };
-        let (offers, rows) = (audit.replay.offers, || (0..traffic.rows()).into_par_iter());
-        let told_us = |id, step| Some(answers.get(offers?.row(id, step))?.1);
-        let until = |from: Sample, end_us: Option<u64>| {
-            let wait_us = end_us.unwrap_or(observed.gave_up_us).saturating_sub(from.due_us);
-            Sample {
-                wait_us: wait_us.try_into().unwrap_or(u32::MAX),
-                answered: end_us.is_some(),
-                ..from
-            }
-        };
-        let acceptance = |id| {
-            let payee = offers?
-                .payee(&audit.replay, traffic, id)
-                .filter(|it| observed.stats.contains_key(it))?;
-            let due = Sample {
-                due_us: told_us(id, Step::Noticed).unwrap_or_else(|| traffic.heading(id).0),
-                site: site_of(payee, observed.sites) as u8,
-                heavy: traffic.is_heavy(id),
-                bystander: !traffic.is_heavy(id),
-                ..Sample::default()
-            };
-            // The last acceptances fall due after the run's end, and count with its last moment.
-            Some(Sample {
-                due_us: due.due_us.min(observed.end_us - 1),
-                ..until(due, told_us(id, Step::Accepted))
-            })
-        };
-        let payment = |id| {
-            let offer = sample(id)?;
-            let Some(payee) = offers?.payee(&audit.replay, traffic, id) else { return Some(offer) };
-            // Another load machine's payee is not waited for.
-            let step =
-                if observed.stats.contains_key(&payee) { Step::Accepted } else { Step::Ended };
-            Some(until(
-                offer,
-                told_us(id, Step::Ended).zip(told_us(id, step)).map(|(one, other)| one.max(other)),
-            ))
-        };
-        let samples =
-            Samples::new(rows().filter_map(sample).chain(rows().filter_map(acceptance)).collect());
-        let payments = offers.map(|_| Samples::new(rows().filter_map(payment).collect()));
-        let timeline = samples.timeline();
-        if let Some(dir) = &args.record {
-            record::answers(dir, answers, (0..traffic.rows()).filter(|&id| sample(id).is_some()))?;
-        }
+    /// Takes an audit that is closed, and writes the timelines that were asked for.
+    pub(super) fn new(args: &'a Args, observed: Observed, mut audit: Audit) -> Result<Self> {
+        let timeline = audit.judge.operations.timeline();
         let rss_mb = observed.costs.as_ref().map_or(&[][..], |costs| &costs.rss_mb_by_second);
         let in_record = args.record.as_ref().map(|dir| dir.join("timeline.csv"));
         for path in args.timeline.iter().chain(&in_record) {
             record::timeline(path, &timeline, rss_mb)?;
         }
-        for id in
-            (0..Offers::answer_rows(args, traffic)).filter(|&id| is_wrong(id)).collect::<Vec<_>>()
-        {
-            let (told, truth) = (answers.get(id), audit.replay.truth(id));
-            audit.wrongs.add(format_args!("row {id} was told {told:?}; the log says {truth:?}"));
-        }
         // A feed may have stopped short of what other load machines sent last.
         for fed in observed.fed.iter().filter(|_| args.remote.sites.is_empty()) {
             audit.check_feeds(&fed.entries_by_member);
         }
-        Ok(Self { args, observed, audit, samples, timeline, payments })
+        Ok(Self { args, observed, audit, timeline })
+    }
+
+    fn samples(&self) -> &Samples {
+        &self.audit.judge.operations
     }
 
     fn measured_from_us(&self) -> u64 {
         self.args.load.measure_from.as_micros() as u64
     }
 
-    fn waits(&self, due_us: Range<u64>, test: impl Fn(&Sample) -> bool) -> Waits {
-        self.samples.measured(due_us, self.measured_from_us(), test)
+    fn waits(&self, due_us: Range<u64>, test: impl Fn(Group) -> bool) -> Waits {
+        self.samples().waits(due_us, self.measured_from_us(), |_, group| test(group))
     }
 
-    /// The highest p99 of any site, among the rows that fell due in a span and pass a test.
-    pub(super) fn worst_site_p99_ms(
-        &self,
-        due_us: Range<u64>,
-        test: impl Fn(&Sample) -> bool,
-    ) -> f64 {
-        let p99_ms = |site| self.waits(due_us.clone(), |one| one.site == site && test(one)).p99_ms;
+    /// The highest p99 of any site, among the rows that fell due in a span.
+    pub(super) fn worst_site_p99_ms(&self, due_us: Range<u64>) -> f64 {
+        self.worst_site_p99_of(due_us, |_, _| true)
+    }
+
+    /// Likewise, among those that also pass a test of their time and their group.
+    fn worst_site_p99_of(&self, due_us: Range<u64>, test: impl Fn(u64, Group) -> bool) -> f64 {
+        let p99_ms = |site| {
+            let test = |at_us, group: Group| group.site == site && test(at_us, group);
+            self.samples().waits(due_us.clone(), self.measured_from_us(), test).p99_ms
+        };
         (0..self.observed.sites as u8).map(p99_ms).fold(0.0, f64::max)
     }
 
@@ -152,18 +80,17 @@ impl<'a> Findings<'a> {
             waits: self.waits(all.clone(), |one| usize::from(one.site) == site),
             floor_ms: delays.three_hops(site, floor.leader, observed.sites).as_micros() as f64
                 / 1e3,
-            stall_ms_max: self.samples.stall_ms(site as u8, self.measured_from_us()..all.end),
+            stall_ms_max: self.samples().stall_ms(site as u8, self.measured_from_us()..all.end),
         };
-        let sites: Vec<_> = (0..observed.sites).into_par_iter().map(site).collect();
-        let payments = self
-            .payments
-            .as_ref()
-            .map(|it| it.measured(all.clone(), self.measured_from_us(), |_| true));
-        let unfinished =
-            payments.as_ref().map(|it| it.offered - it.answered).filter(|count| *count > 0);
+        let sites: Vec<_> = (0..observed.sites).map(site).collect();
+        let payments =
+            audit.judge.payments.waits(all.clone(), self.measured_from_us(), |_, _| true);
+        let payments = Some(payments).filter(|it| it.offered > 0);
+        let missing = Some(audit.judge.missing_events).filter(|count| *count > 0);
+        let messages: u64 = observed.stats.values().map(|stats| stats.messages).sum();
         let mut waits = self.waits(all, |_| true);
         waits.wrong = audit.wrongs.count;
-        let errors = observed.tally.errors.lock();
+        let errors = audit.tally.errors.lock();
         let errors = errors.iter().map(|(error, rows)| format!("{rows} rows ended as: {error}"));
         let answers_in = |second: &[Moment]| second.iter().map(|moment| moment.answered).sum();
         let logged = audit.settled + audit.refused;
@@ -182,6 +109,8 @@ impl<'a> Findings<'a> {
             heavy: args.load.heavy_members().map(|members| self.heavy_report(members)),
             after_overload: (args.load.overload_end_us())
                 .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
+            real_clients: self.real_report(),
+            messages_per_second: messages * 1_000_000 / observed.end_us.max(1),
             closes: (!args.closes.is_empty()).then(|| self.close_report()),
             attack: self.attack_report(),
             reads: observed.reads.clone(),
@@ -192,9 +121,7 @@ impl<'a> Findings<'a> {
                 .flatten()
                 .cloned()
                 .chain(errors)
-                .chain(unfinished.map(|count| {
-                    format!("{count} payments have a side that was never told their end")
-                }))
+                .chain(missing.map(|count| format!("{count} events of offers never came")))
                 .collect(),
             replicas_checked: audit.replicas_checked.clone(),
             height: audit.header.height,
@@ -207,7 +134,7 @@ impl<'a> Findings<'a> {
             unconnected_ms_max: (observed.stats.values().map(|it| it.unconnected_max).max())
                 .map_or(0, |longest| longest.as_millis() as u64),
             rate_best: self.timeline.chunks(10).map(answers_in).max().unwrap_or(0),
-            pacing_late_ms_max: observed.tally.late_us_max.load(Relaxed) as f64 / 1e3,
+            pacing_late_ms_max: audit.tally.late_us_max.load(Relaxed) as f64 / 1e3,
             history_bytes_per_transfer: (observed.history_bytes)
                 .filter(|_| logged > 0 && args.cluster.retention_mib.is_none())
                 .map(|bytes| (bytes * 10 / logged) as f64 / 10.0),
@@ -232,7 +159,7 @@ impl<'a> Findings<'a> {
         let mut changes = reigns.filter(|pair| pair[0].replica != pair[1].replica);
         let change = changes.find(|pair| span_us.contains(&(pair[1].from_ms * 1000)));
         let recovery = recovery(&self.timeline, span_us.clone());
-        let stalls = (0..*sites as u8).map(|site| self.samples.stall_ms(site, span_us.clone()));
+        let stalls = (0..*sites as u8).map(|site| self.samples().stall_ms(site, span_us.clone()));
         FaultReport {
             happened: happened.clone(),
             new_leader_after_ms: change.map(|pair| pair[1].from_ms - happened.at_ms),
@@ -240,39 +167,49 @@ impl<'a> Findings<'a> {
             recovery,
             steady_worst_site_p99_ms: recovery.map(|recovery| {
                 let from_us = span_us.start + recovery.normal_after_ms * 1000;
-                self.worst_site_p99_ms(from_us..span_us.end, |_| true)
+                self.worst_site_p99_ms(from_us..span_us.end)
             }),
+        }
+    }
+
+    fn real_report(&self) -> RealReport {
+        let all = 0..self.observed.end_us;
+        RealReport {
+            members: self.audit.judge.members.real.len(),
+            waits: self.waits(all.clone(), |one| one.is_real),
+            worst_site_p99_ms: self.worst_site_p99_of(all, |_, one| one.is_real),
         }
     }
 
     fn attack_report(&self) -> Option<Withstood> {
         let (mut report, attack) = self.observed.attack.clone().zip(self.args.attack.as_ref())?;
-        report.worst_site_p99_ms = self.worst_site_p99_ms(attack.measured_us(), |_| true);
+        report.worst_site_p99_ms = self.worst_site_p99_ms(attack.measured_us());
         Some(report)
     }
 
     fn close_report(&self) -> CloseReport {
-        let is_near = |one: &Sample| {
-            let due = std::time::Duration::from_micros(one.due_us);
+        let is_near = |due_us| {
+            let due = std::time::Duration::from_micros(due_us);
             self.args.closes.iter().any(|at| (*at..*at + closes::WINDOW).contains(&due))
         };
-        let p99_ms =
-            |near| self.worst_site_p99_ms(0..self.observed.end_us, |one| is_near(one) == near);
+        let p99_ms = |near| {
+            self.worst_site_p99_of(0..self.observed.end_us, |at_us, _| is_near(at_us) == near)
+        };
         CloseReport { worst_site_p99_ms: p99_ms(true), otherwise_p99_ms: p99_ms(false) }
     }
 
     fn heavy_report(&self, members: RangeInclusive<MemberId>) -> HeavyReport {
-        let (stats, meanwhile) = (&self.observed.stats, self.samples.span_us(|one| one.heavy));
+        let (stats, meanwhile) = (&self.observed.stats, self.samples().span_us(|one| one.is_heavy));
         let overloads = stats.iter().filter(|(member, _)| members.contains(member));
         let overloads = overloads.map(|(_, stats)| stats.overloads).sum();
         HeavyReport {
             member: *members.end(),
             members: members.end().0 - members.start().0 + 1,
-            waits: self.waits(meanwhile.clone(), |one| one.heavy),
+            waits: self.waits(meanwhile.clone(), |one| one.is_heavy),
             overloads,
             others_overloads: stats.values().map(|stats| stats.overloads).sum::<u64>() - overloads,
-            others_p99_ms: self.waits(meanwhile.clone(), |one| one.bystander).p99_ms,
-            others_worst_site_p99_ms: self.worst_site_p99_ms(meanwhile, |one| one.bystander),
+            others_p99_ms: self.waits(meanwhile.clone(), |one| one.is_bystander).p99_ms,
+            others_worst_site_p99_ms: self.worst_site_p99_of(meanwhile, |_, one| one.is_bystander),
         }
     }
 }

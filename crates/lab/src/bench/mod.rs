@@ -1,35 +1,42 @@
 //! `kestrel-lab bench`: how long members wait, on real processes, with every answer checked.
 //!
 //! ```text
-//! traffic (drawn | trace) ─► load ─► venue: the cluster ◄─ faults, monitor
-//!                             │               │
-//!                          answers      audit ─► replay
-//!                             └─► findings ◄─┘ ─► waits ─► report, record
+//! traffic (drawn | trace) ─► load: lanes, desks ─► lean | real clients ─► venue: the cluster ◄─ faults, monitor
+//!                                     │                                             │
+//!                                tally: told ─► judge ◄─ register ◄─ replay ◄─ audit: the log
+//!                                                 └─► waits, record ─► findings ─► report
 //! ```
 
-mod answers;
 mod args;
 mod attack;
 mod audit;
 pub mod catchup;
 mod closes;
+mod desk;
 mod drawn;
 mod faults;
 mod feeds;
 mod findings;
+mod judge;
+mod lane;
+mod lean;
 mod load;
 mod monitor;
 mod observe;
-mod offers;
 mod processes;
 mod quantiles;
 mod read_flood;
 mod readers;
 mod reading_clients;
+mod real;
 pub mod rebuild;
 mod record;
+mod register;
 mod replay;
 mod report;
+mod tally;
+mod threads;
+mod told;
 mod trace;
 mod traffic;
 mod trim;
@@ -39,28 +46,37 @@ mod waits;
 use std::{
     fs::File,
     io::{BufWriter, Write},
+    path::Path,
     sync::Arc,
     time::{Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
+use kestrel_types::MemberId;
 
 pub use self::{args::Args, report::Report};
 use self::{
     audit::Audit,
     drawn::Drawn,
     findings::Findings,
-    load::{Load, Tally},
+    judge::{Ending, Members},
+    load::{Load, Share},
     observe::observe,
     processes::Processes,
+    tally::Tally,
+    threads::Threads,
     trace::Trace,
     traffic::Traffic,
     venue::Venue,
 };
 use crate::{
     cluster::{Cluster, confine_this_thread, is_allowed},
+    model::Books,
     progress::Progress,
 };
+
+/// Enough to decode the log and to write every replica's balances as fast as they come.
+const AUDIT_THREADS_MAX: usize = 8;
 
 /// Runs the benchmark. There is no report if it was only asked to write a genesis.
 pub fn run(args: &Args) -> Result<Option<Report>> {
@@ -69,6 +85,7 @@ pub fn run(args: &Args) -> Result<Option<Report>> {
         args.load.population()?.write_genesis(&mut file)?;
         return Ok(file.flush().map(|()| None)?);
     }
+    let args = &args.clone().bounded();
     let is_measured = args.trace.is_some() || args.load.measure_from <= args.load.seconds;
     ensure!(is_measured, "--measure-from is later than --seconds");
     args.faults.iter().try_for_each(|fault| fault.validate(args.cluster.replicas))?;
@@ -94,40 +111,53 @@ async fn measure<T: Default>(
     let progress = Progress::start();
     progress.say("preparing the traffic");
     let first_client = first_client(args)?;
-    let traffic = traffic(args, first_client)?;
+    let source = Source::open(args, first_client)?;
+    let (traffic, is_signed) = (source.traffic(), args.load.signed || source.must_be_signed());
+    let genesis = args.genesis.clone();
+    let accounts = tokio::task::spawn_blocking(move || source.accounts(genesis.as_deref()));
     progress.say("starting the cluster");
-    let mut venue = Venue::open(args).await?;
-    venue.admit_strangers(&*traffic).await?;
-    let mut audit = Audit::open(venue.operator()?, traffic.clone(), args).await?;
+    let venue = Venue::open(args, is_signed).await?;
+    let (books, members) = accounts.await??;
+    venue.admit_strangers(&members).await?;
+    let mut shares = processes::shares(args, &venue, members);
+    let cores = std::thread::available_parallelism()?.get();
+    let auditors = Threads::start(audit::THREAD_NAME, cores.min(AUDIT_THREADS_MAX))?;
+    let operator = {
+        let _inside = auditors.enter();
+        venue.operator()?
+    };
+    let mut audit =
+        Audit::open(args, operator, (traffic.clone(), books), roles(args, &venue, &shares)).await?;
+
     progress.say("connecting the members");
-    let connecting = Instant::now();
-    let mut others = Processes::spawn(args, &venue, first_client).await?;
-    let own = Load::connect(args, &venue, traffic.clone(), others.own_share());
+    let (connecting, own) = (Instant::now(), shares.remove(0));
+    let mut others = Processes::spawn(args, &venue, (first_client, &audit.tally), shares).await?;
+    let own = Load::connect(args, &venue, (traffic, audit.tally.clone()), &own);
     let (load, ()) = tokio::try_join!(own, others.connected())?;
     progress.say(&format!("connected in {:.1?}", connecting.elapsed()));
 
     // The replay takes a thread of its own if it must keep up with the load.
     let (running, finished) = tokio::sync::watch::channel(());
     let follows = args.remote.follow_log || args.cluster.retention_mib.is_some();
-    let trimmer =
-        args.cluster.retention_mib.filter(|_| venue.cluster.is_some()).map(trim::Trimmer::new);
-    let runtime = tokio::runtime::Handle::current();
-    let following = tokio::task::spawn_blocking(move || {
-        let followed =
-            runtime.block_on(audit.follow(trimmer, || !follows || finished.has_changed().is_err()));
+    let (runtime, may_raise_since) = (auditors.clone(), args.trace.is_none());
+    let following = auditors.spawn_blocking(move || {
+        let done = || !follows || finished.has_changed().is_err();
+        let followed = runtime.block_on(audit.follow(may_raise_since, done));
         (audit, followed)
     });
     let (mut observed, scripted) = observe(args, &venue, (load, others), &progress, script).await?;
     drop(running);
 
     progress.say("checking every answer");
+    let checking = Instant::now();
     let (mut audit, followed) = following.await?;
     let closed = async {
         followed?;
         if !args.remote.sites.is_empty() {
             audit.await_others(args.load.time_limit).await?;
         }
-        audit.close(&venue.live_replicas(args).await?).await
+        let ending = Ending { end_us: observed.end_us, gave_up_us: observed.gave_up_us };
+        audit.close(&venue.live_replicas(args).await?, ending).await
     };
     if let Err(error) = closed.await {
         // With no log to hold them against, all the answers would be counted wrong.
@@ -138,15 +168,59 @@ async fn measure<T: Default>(
         observed.history_bytes = Some(monitor::history_bytes(cluster));
         observed.problems.extend(cluster.crashes());
     }
+    progress.say(&format!("checked in {:.1?}", checking.elapsed()));
     drop(venue);
-    Ok((Findings::new(args, &*traffic, observed, audit)?, scripted))
+    Ok((Findings::new(args, observed, audit)?, scripted))
 }
 
-fn traffic(args: &Args, first_client: u64) -> Result<Arc<dyn Traffic>> {
-    if let Some((genesis, trace)) = args.genesis.as_ref().zip(args.trace.as_ref()) {
-        return Ok(Arc::new(Trace::load(genesis, trace)?));
+/// Where the traffic comes from.
+enum Source {
+    Drawn(Arc<Drawn>),
+    Trace(Arc<Trace>),
+}
+
+impl Source {
+    fn open(args: &Args, first_client: u64) -> Result<Self> {
+        Ok(match &args.trace {
+            Some(path) => Self::Trace(Trace::load(path, args.load.reference_bytes)?.into()),
+            None => {
+                Self::Drawn(args.load.drawn(args.cluster.replicas as u64, first_client)?.into())
+            }
+        })
     }
-    Ok(Arc::new(Drawn::new(args.load.plan(args.cluster.replicas as u64, first_client)?)?))
+
+    fn traffic(&self) -> Arc<dyn Traffic> {
+        match self {
+            Self::Drawn(drawn) => drawn.clone(),
+            Self::Trace(trace) => trace.clone(),
+        }
+    }
+
+    fn must_be_signed(&self) -> bool {
+        matches!(self, Self::Trace(trace) if trace.has_offers())
+    }
+
+    /// The opening accounts, and the members that take part. Only the audit's process needs these.
+    fn accounts(&self, genesis: Option<&Path>) -> Result<(Books, Vec<MemberId>)> {
+        match self {
+            Self::Drawn(drawn) => Ok((drawn.population.books(), drawn.members())),
+            Self::Trace(trace) => {
+                let (books, owners) =
+                    trace::read_genesis(genesis.context("a trace needs --genesis")?)?;
+                Ok((books, trace.members(owners)))
+            }
+        }
+    }
+}
+
+fn roles(args: &Args, venue: &Venue, shares: &[Share]) -> Members {
+    let all = shares.iter().flat_map(|share| share.reals(args));
+    Members {
+        sites: venue.sites(),
+        is_ours: (0..venue.sites()).map(|site| args.remote.sends_for(site)).collect(),
+        real: all.filter_map(|(member, is_real)| is_real.then_some(member)).collect(),
+        heavy: args.load.heavy_members(),
+    }
 }
 
 /// A cluster that outlives a run remembers the numbers that its clients have used.

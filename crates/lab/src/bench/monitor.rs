@@ -11,9 +11,10 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use kestrel_types::{ReplicaId, Term};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep_until, timeout_at};
 
+use super::audit;
 use crate::cluster::{Cluster, Status};
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +38,10 @@ pub(super) struct Costs {
     pub(super) observers_cores: f64,
     pub(super) load_cores: f64,
     pub(super) proxy_cores: f64,
+    /// Zero unless the run is checked as it goes.
+    pub(super) audit_cores: f64,
+    /// Of the CPU time that the whole machine wanted, the share that its host withheld.
+    pub(super) steal_percent: f64,
     /// The first leader, and each that followed.
     pub(super) leaders: Vec<Reign>,
     /// The largest replica's memory in each second.
@@ -45,11 +50,40 @@ pub(super) struct Costs {
 }
 
 impl Costs {
-    /// Adds what load processes have used in `wall_s`, in the form of [`own_cpu_s`].
-    pub(super) fn add_load(&mut self, (all_s, proxy_s): (f64, f64), wall_s: f64) {
+    /// Adds what one of the lab's processes has used in `wall_s`.
+    pub(super) fn add_lab(&mut self, used: OwnCpu, wall_s: f64) {
         let with = |cores: f64, cpu_s: f64| Usage { cpu_s: cores * wall_s + cpu_s, wall_s }.cores();
-        self.load_cores = with(self.load_cores, all_s - proxy_s);
-        self.proxy_cores = with(self.proxy_cores, proxy_s);
+        self.load_cores = with(self.load_cores, used.all_s - used.proxy_s - used.audit_s);
+        self.proxy_cores = with(self.proxy_cores, used.proxy_s);
+        self.audit_cores = with(self.audit_cores, used.audit_s);
+    }
+}
+
+/// The CPU time of this whole process, and of two of its parts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct OwnCpu {
+    all_s: f64,
+    proxy_s: f64,
+    audit_s: f64,
+}
+
+impl OwnCpu {
+    pub(super) fn read() -> Self {
+        let all_s = name_and_cpu_s(Path::new("/proc/self")).map_or(0.0, |(_, cpu_s)| cpu_s);
+        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        let threads = Vec::from_iter(threads.filter_map(|thread| name_and_cpu_s(&thread.path())));
+        let [proxy_s, audit_s] = [kestrel_wan::THREAD_NAME, audit::THREAD_NAME].map(|part| {
+            threads.iter().filter(|(name, _)| name == part).map(|(_, cpu_s)| cpu_s).sum()
+        });
+        Self { all_s, proxy_s, audit_s }
+    }
+
+    /// What has been used since this was read.
+    pub(super) fn used(self) -> Self {
+        let Self { all_s, proxy_s, audit_s } = Self::read();
+        // A thread that has ended is no longer listed.
+        let audit_s = (audit_s - self.audit_s).max(0.0);
+        Self { all_s: all_s - self.all_s, proxy_s: proxy_s - self.proxy_s, audit_s }
     }
 }
 
@@ -97,7 +131,8 @@ pub(super) struct Monitor<'a> {
     sampled: Instant,
     replicas: Vec<Watched>,
     leading: Usage,
-    own_cpu_s_at_start: (f64, f64),
+    own_cpu_at_start: OwnCpu,
+    machine_ticks_at_start: [f64; 2],
     observers_cpu_s_at_start: f64,
     costs: Costs,
 }
@@ -110,7 +145,8 @@ impl<'a> Monitor<'a> {
             sampled: start,
             replicas: vec![Watched::default(); cluster.ids().len()],
             leading: Usage::default(),
-            own_cpu_s_at_start: own_cpu_s(),
+            own_cpu_at_start: OwnCpu::read(),
+            machine_ticks_at_start: machine_ticks(),
             observers_cpu_s_at_start: observers_cpu_s(cluster),
             costs: Costs::default(),
         }
@@ -134,9 +170,11 @@ impl<'a> Monitor<'a> {
     pub(super) async fn finish(mut self) -> Costs {
         self.sample_processes();
         let wall_s = self.start.elapsed().as_secs_f64();
-        let ((all_s, proxy_s), (all_before_s, proxy_before_s)) =
-            (own_cpu_s(), self.own_cpu_s_at_start);
-        self.costs.add_load((all_s - all_before_s, proxy_s - proxy_before_s), wall_s);
+        self.costs.add_lab(self.own_cpu_at_start.used(), wall_s);
+        let ([busy, stolen], [busy_before, stolen_before]) =
+            (machine_ticks(), self.machine_ticks_at_start);
+        let (busy, stolen) = (busy - busy_before, stolen - stolen_before);
+        self.costs.steal_percent = (1e3 * stolen / (busy + stolen).max(1.0)).round() / 10.0;
         self.cluster.statuses().await.iter().for_each(|status| self.note(status));
         let most = |usage: fn(&Watched) -> Usage| {
             // Over less than a second, a replica's start would pass for its steady cost.
@@ -257,12 +295,15 @@ pub(super) fn peak_rss_mib(pid: u32) -> f64 {
     mib(&fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default(), "VmHWM:")
 }
 
-/// The CPU time of this whole process, and that of its proxy's threads.
-pub(super) fn own_cpu_s() -> (f64, f64) {
-    let all_s = name_and_cpu_s(Path::new("/proc/self")).map_or(0.0, |(_, cpu_s)| cpu_s);
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    let threads = threads.filter_map(|thread| name_and_cpu_s(&thread.path()));
-    (all_s, threads.filter(|(name, _)| name == kestrel_wan::THREAD_NAME).map(|(_, s)| s).sum())
+/// The CPU time that the machine has used, and that which its host has withheld.
+fn machine_ticks() -> [f64; 2] {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks =
+        Vec::from_iter(stat.split_whitespace().skip(1).map_while(|it| it.parse::<f64>().ok()));
+    let [user, nice, system, _idle, _iowait, irq, softirq, steal, ..] = ticks[..] else {
+        return [0.0; 2];
+    };
+    [user + nice + system + irq + softirq, steal]
 }
 
 fn name_and_cpu_s(proc: &Path) -> Option<(String, f64)> {

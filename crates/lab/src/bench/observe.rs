@@ -2,8 +2,6 @@
 
 use std::{
     collections::HashMap,
-    convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -17,19 +15,19 @@ use super::{
     closes::close_days,
     faults::{Happened, Striker},
     feeds::{Fed, Feeds},
-    load::{ClientCounts, Load, Tally},
+    load::{ClientCounts, Load},
     monitor::{Costs, Monitor},
-    processes::{Counts, Processes},
+    processes::{self, Counts, Processes},
     read_flood::{Flooded, ReadFlood},
     readers::{Readers, Reads},
     reading_clients::ReadingClients,
+    tally::Tally,
     venue::Venue,
 };
 use crate::{cluster::Cluster, progress::Progress};
 
 /// All that was seen while the load ran.
 pub(super) struct Observed {
-    pub(super) tally: Arc<Tally>,
     pub(super) sites: usize,
     /// No row due from here on was offered.
     pub(super) end_us: u64,
@@ -107,7 +105,7 @@ pub(super) async fn observe<T: Default>(
     let closer = (!args.closes.is_empty()).then(|| venue.operator()).transpose()?;
     let start = start_time(args)?;
     others.start(start).await?;
-    load.start(start)?;
+    load.start(start);
     reading.start(args, &load, start)?;
     tokio::time::sleep_until(start.into()).await;
 
@@ -117,32 +115,30 @@ pub(super) async fn observe<T: Default>(
         let faults = OptionFuture::from(striker.as_mut().map(|one| one.run(&args.faults, start)));
         let script = OptionFuture::from(venue.cluster.as_deref().map(|own| script(own, &tally)));
         let closes = OptionFuture::from(closer.map(|it| close_days(it, &args.closes, start)));
-        let rest = async { tokio::join!(closes, load.drained(time_limit), faults).0.transpose() };
+        let rest = async { tokio::join!(closes, faults).0.transpose() };
         let attack = OptionFuture::from(assault.map(|assault| assault.run(start)));
         tokio::try_join!(
             async { script.await.transpose() },
             async { attack.await.transpose() },
-            others.drained(&tally),
+            drain(&mut load, &mut others, time_limit, progress),
             rest
         )
     };
-    let (scripted, attack, others_height, _) = tokio::select! {
+    let (scripted, attack, last, _) = tokio::select! {
         ended = work => ended?,
         Some(never) = OptionFuture::from(monitor.as_mut().map(Monitor::run)) => match never {},
-        never = show(progress, &tally) => match never {},
     };
 
     let (end_us, gave_up_us) = (tally.end_us(), tally.now_us());
     let read_flood = flood.map(|flood| flood.finish(start.elapsed()));
     let wall_s = start.elapsed().as_secs_f64();
     let mut costs = OptionFuture::from(monitor.map(Monitor::finish)).await;
-    let last = load.height().max(others_height);
     let (own, theirs) =
         tokio::join!(reading.finish(&load, last, time_limit), others.finish(last, &tally));
     drop(load);
-    let (mut counts, cpu_s) = theirs?;
+    let (mut counts, cpus): (Vec<_>, Vec<_>) = theirs?.into_iter().unzip();
     counts.push(own);
-    costs.iter_mut().for_each(|costs| costs.add_load(cpu_s, wall_s));
+    costs.iter_mut().for_each(|costs| cpus.iter().for_each(|cpu| costs.add_lab(*cpu, wall_s)));
     let reads = Option::from_iter(counts.iter().map(|it| it.reads.as_ref()))
         .map(|all: Vec<_>| Reads::of(&all));
     let fed = Option::from_iter(counts.iter().map(|it| it.feeds.as_ref()))
@@ -154,7 +150,6 @@ pub(super) async fn observe<T: Default>(
     let problems = problems.chain(attack.iter().flat_map(Withstood::problems)).collect();
     let (sites, history_bytes) = (venue.sites(), None);
     let observed = Observed {
-        tally,
         sites,
         end_us,
         gave_up_us,
@@ -179,16 +174,38 @@ fn start_time(args: &Args) -> Result<Instant> {
     Ok(Instant::now() + wait.context("--start-at passed while the load was being prepared")?)
 }
 
-async fn show(progress: &Progress, tally: &Tally) -> Infallible {
-    let mut ended_before = 0;
+/// Gathers what the members of all processes are told, until they await nothing more or have been told nothing for
+/// `time_limit`. Returns the highest height among it.
+async fn drain(
+    load: &mut Load,
+    others: &mut Processes,
+    time_limit: Duration,
+    progress: &Progress,
+) -> Result<Height> {
+    const INTERVAL: Duration = Duration::from_millis(25);
+    let (tally, waits_until_us) = (load.tally.clone(), load.traffic.waits_until_us());
+    let (mut awaited, mut ended, mut height, mut progress_at) = (0, 0, Height(0), Instant::now());
     loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let (ended, offered) = (tally.ended.load(Relaxed), tally.offered.load(Relaxed));
-        let [now_s, end_s] = [tally.now_us(), tally.end_us()].map(|us| us / 1_000_000);
-        let (rate, waiting) = (ended - ended_before, offered.saturating_sub(ended));
+        tokio::time::sleep(INTERVAL).await;
+        let (now_us, end_us, ended_before) = (tally.now_us(), tally.end_us(), ended);
+        let mut is_offering = now_us < end_us;
+        for one in others.progress(&tally).await?.into_iter().chain([processes::Progress::of(load)])
+        {
+            is_offering |= one.is_offering;
+            (awaited, ended) = (awaited + one.news.awaited, ended + one.news.ended);
+            height = one.news.bundles.iter().fold(height, |highest, it| highest.max(it.height));
+            tally.keep_for_audit(one.news.bundles);
+        }
+        if is_offering || ended > ended_before || now_us < waits_until_us {
+            progress_at = Instant::now();
+        }
+        if !is_offering && (ended >= awaited || progress_at.elapsed() > time_limit) {
+            return Ok(height);
+        }
+        let ([now_s, end_s], waiting) =
+            ([now_us, end_us].map(|us| us / 1_000_000), awaited.saturating_sub(ended));
         progress.update(&format!(
-            "{now_s} of {end_s} s: {ended} answered, {rate}/s, {waiting} waiting"
+            "{now_s} of {end_s} s: {ended} answers and events, {waiting} awaited"
         ));
-        ended_before = ended;
     }
 }

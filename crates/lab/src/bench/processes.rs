@@ -1,7 +1,7 @@
 //! Further load processes, for more members than one process may open sockets for.
 //!
-//! Each runs the benchmark's own command line, and so draws the same traffic. It sends for its [`Share`]
-//! of the members through a proxy of its own, and hands back what they were told for the one audit.
+//! Each runs the benchmark's own command line, and so has the same traffic. It sends for its [`Share`]
+//! of the members through a proxy of its own, and keeps handing what they were told to the one audit.
 
 mod child;
 
@@ -14,7 +14,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use kestrel_types::{Height, MemberId, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -25,33 +25,23 @@ use tokio::{
 
 pub(super) use self::child::serve;
 use super::{
-    answers::Packed,
     args::Args,
     feeds::FeedCounts,
-    load::{ClientCounts, Tally, members_max},
+    load::{ClientCounts, Load, Share, members_max},
+    monitor::OwnCpu,
     readers::ReadCounts,
-    traffic::RowId,
+    tally::{News, Tally},
     venue::Venue,
 };
-
-/// The members that one process sends for. The benchmark itself has the first share.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Share {
-    nth: u64,
-    pub(super) of: u64,
-}
-
-impl Share {
-    pub(super) fn has(self, member: MemberId) -> bool {
-        member.0 % self.of == self.nth
-    }
-}
+use crate::cluster::site_of;
 
 /// What a load process cannot tell from the command line.
 #[derive(Serialize, Deserialize)]
 struct Briefing {
     share: Share,
     first_client: u64,
+    end_us: u64,
+    since: Option<Height>,
     dir: PathBuf,
     /// By site, as TOML.
     profiles: Vec<String>,
@@ -59,22 +49,26 @@ struct Briefing {
     behind_proxy: Option<Vec<SocketAddr>>,
 }
 
-/// A load process's answer each time that it is told when the run ends.
-#[derive(Serialize, Deserialize)]
-struct Progress {
-    /// Both since its last answer.
-    offered: u64,
-    ended: u64,
-    /// Once it waits for no more answers: the highest height among them.
-    drained: Option<Height>,
-}
-
 #[derive(Serialize, Deserialize)]
 enum Order {
-    /// No row that is due from this microsecond on is to be offered.
-    EndAt(u64),
+    /// Offer no row that is due from `end_us` on, and send the [`Progress`].
+    Report { end_us: u64, since: Option<Height> },
     /// Read the feeds through this height, and send the [`Results`].
     Finish(Height),
+}
+
+/// How one process's load stands.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub(super) is_offering: bool,
+    pub(super) news: News,
+}
+
+impl Progress {
+    pub(super) fn of(load: &mut Load) -> Self {
+        // In this order, the news of a load that has stopped offering holds all that its rows await.
+        Self { is_offering: load.is_offering(), news: load.tally.take_news() }
+    }
 }
 
 /// What one process's members have met, besides their answers.
@@ -88,11 +82,10 @@ pub(super) struct Counts {
 #[derive(Serialize, Deserialize)]
 struct Results {
     counts: Counts,
-    answers: Vec<(RowId, Packed, u64)>,
     errors: BTreeMap<String, u64>,
     late_us_max: u64,
-    /// While the load ran: of the whole process, and of its proxy.
-    cpu_s: (f64, f64),
+    /// While the load ran.
+    cpu: OwnCpu,
 }
 
 /// Values that go both ways, each after its length.
@@ -118,20 +111,27 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Channel<R, W> {
 /// The load processes besides this one. They end when this is dropped.
 pub(super) struct Processes(Vec<(Child, Channel<ChildStdout, ChildStdin>)>);
 
+/// Deals the members that this machine sends for to as many processes as the limit on open files calls for.
+pub(super) fn shares(args: &Args, venue: &Venue, mut members: Vec<MemberId>) -> Vec<Share> {
+    members.retain(|member| args.remote.sends_for(site_of(*member, venue.sites())));
+    let needed = members.len().div_ceil(members_max(venue)).max(1);
+    let of = args.load.load_processes.map_or(needed, |count| count.get() as usize);
+    let share =
+        |nth| Share { members: members.iter().skip(nth).step_by(of).copied().collect(), of };
+    (0..of).map(share).collect()
+}
+
 impl Processes {
-    /// Starts as many as the limit on open files calls for. They connect their members meanwhile.
-    pub(super) async fn spawn(args: &Args, venue: &Venue, first_client: u64) -> Result<Self> {
-        let sites = (0..venue.sites()).filter(|&site| args.remote.sends_for(site)).count();
-        let members = args.load.members * sites as u64 / venue.sites() as u64;
-        let needed = if args.trace.is_some() { 1 } else { members.div_ceil(members_max(venue)) };
-        let of = args.load.load_processes.map_or(needed.max(1), u64::from);
+    /// Starts one for each share. They connect their members meanwhile.
+    pub(super) async fn spawn(
+        args: &Args,
+        venue: &Venue,
+        (first_client, tally): (u64, &Tally),
+        shares: Vec<Share>,
+    ) -> Result<Self> {
         let proxied = venue.cluster.as_ref().filter(|_| args.cluster.packets().is_none());
-        ensure!(
-            of == 1 || proxied.is_none() || args.cluster.link_mbit.is_none(),
-            "{of} load processes can share a site's --link-mbit only with --packets"
-        );
         let mut processes = Self(Vec::new());
-        for nth in 1..of {
+        for share in shares {
             let mut child = Command::new(std::env::current_exe()?)
                 .args(std::env::args_os().skip(1))
                 .args(["--as-load-process", "--seed", &args.load.seed.to_string()])
@@ -143,8 +143,10 @@ impl Processes {
             let (output, input) =
                 child.stdout.take().zip(child.stdin.take()).expect("both are piped");
             let briefing = Briefing {
-                share: Share { nth, of },
+                share,
                 first_client,
+                end_us: tally.end_us(),
+                since: tally.since(),
                 dir: venue.dir.clone(),
                 profiles: (0..venue.sites()).map(|site| venue.profile_at(site).to_toml()).collect(),
                 behind_proxy: proxied
@@ -155,10 +157,6 @@ impl Processes {
             processes.0.push((child, channel));
         }
         Ok(processes)
-    }
-
-    pub(super) fn own_share(&self) -> Share {
-        Share { nth: 0, of: self.0.len() as u64 + 1 }
     }
 
     fn channels(&mut self) -> impl Iterator<Item = &mut Channel<ChildStdout, ChildStdin>> {
@@ -175,42 +173,33 @@ impl Processes {
         try_join_all(self.channels().map(|it| it.send(&start))).await.map(drop)
     }
 
-    /// Keeps the tally's counts up to date until all have drained. Returns the highest answer's height.
-    pub(super) async fn drained(&mut self, tally: &Tally) -> Result<Height> {
-        let follow = async |channel: &mut Channel<_, _>| loop {
-            channel.send(&Order::EndAt(tally.end_us())).await?;
-            let Progress { offered, ended, drained } = channel.receive().await?;
-            tally.offered.fetch_add(offered, Relaxed);
-            tally.ended.fetch_add(ended, Relaxed);
-            if let Some(height) = drained {
-                return anyhow::Ok(height);
-            }
+    /// Passes on the tally's end and its `since`, and asks how each stands.
+    pub(super) async fn progress(&mut self, tally: &Tally) -> Result<Vec<Progress>> {
+        let ask = async |channel: &mut Channel<_, _>| {
+            channel.send(&Order::Report { end_us: tally.end_us(), since: tally.since() }).await?;
+            channel.receive().await
         };
-        Ok(try_join_all(self.channels().map(follow)).await?.into_iter().max().unwrap_or_default())
+        try_join_all(self.channels().map(ask)).await
     }
 
-    /// Adds their answers to the tally. Returns their counts, and their CPU time as in [`Results`].
+    /// Adds their errors to the tally. Returns each one's counts, and its CPU time while the load ran.
     pub(super) async fn finish(
         mut self,
         through: Height,
         tally: &Tally,
-    ) -> Result<(Vec<Counts>, (f64, f64))> {
-        let (mut all, mut cpu_s) = (Vec::new(), (0.0, 0.0));
+    ) -> Result<Vec<(Counts, OwnCpu)>> {
+        let mut all = Vec::new();
         for channel in self.channels() {
             channel.send(&Order::Finish(through)).await?;
         }
         for channel in self.channels() {
-            let results: Results = channel.receive().await?;
-            for (id, verdict, at_us) in results.answers {
-                tally.answers.set(id, verdict.unpack().context("an answer is blank")?, at_us);
-            }
-            for (reason, count) in results.errors {
+            let Results { counts, errors, late_us_max, cpu } = channel.receive().await?;
+            for (reason, count) in errors {
                 *tally.errors.lock().entry(reason).or_default() += count;
             }
-            tally.late_us_max.fetch_max(results.late_us_max, Relaxed);
-            cpu_s = (cpu_s.0 + results.cpu_s.0, cpu_s.1 + results.cpu_s.1);
-            all.push(results.counts);
+            tally.late_us_max.fetch_max(late_us_max, Relaxed);
+            all.push((counts, cpu));
         }
-        Ok((all, cpu_s))
+        Ok(all)
     }
 }

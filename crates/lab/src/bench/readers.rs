@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     args::LoadArgs,
     drawn::{Population, Rng},
-    load::Tally,
     quantiles::{Recorded, summarize},
     reading_clients::ReadingClients,
+    tally::Tally,
 };
 
 /// A read that finds so many of its process waiting is offered but never sent, so that an overload ends with the run.

@@ -7,9 +7,9 @@ use foldhash::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Client, Freshness};
 use kestrel_types::MemberId;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
 
-use super::{args::Args, load::Load, venue::Venue};
+use super::{args::Args, load::Load, threads::Threads, venue::Venue};
 use crate::cluster::{confine_this_thread, site_of};
 
 const CONNECTING_MAX: usize = 256;
@@ -18,7 +18,7 @@ pub(super) struct ReadingClients {
     pub(super) clients: Arc<HashMap<MemberId, Client>>,
     /// Where they run.
     pub(super) runtime: Handle,
-    own_runtime: Option<Runtime>,
+    _own_threads: Option<Threads>,
 }
 
 impl ReadingClients {
@@ -26,22 +26,20 @@ impl ReadingClients {
     /// cores, which asks only its site's observer.
     pub(super) async fn connect(args: &Args, venue: &Venue, load: &Load) -> Result<Self> {
         let Some(cores) = args.cluster.reader_cores.clone() else {
-            let (clients, runtime) = (load.clients.clone(), load.runtime().handle().clone());
-            return Ok(Self { clients, runtime, own_runtime: None });
+            let (clients, runtime) = (load.clients.clone(), load.threads.clone());
+            return Ok(Self { clients, runtime, _own_threads: None });
         };
         let threads = (cores.len() * load.clients.len()).div_ceil(args.load.members as usize);
         let confine = move || {
             confine_this_thread(|core| cores.contains(&core), usize::MAX)
                 .expect("the observers have started on these cores");
         };
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(threads.max(1))
-            .thread_name("readers")
-            .on_thread_start(confine)
-            .enable_all()
-            .build()?;
-        let (clients, handle) = (Arc::default(), runtime.handle().clone());
-        let mut own = Self { clients, runtime: handle, own_runtime: Some(runtime) };
+        let mut builder = Builder::new_multi_thread();
+        let runtime = Threads::of(
+            builder.worker_threads(threads.max(1)).thread_name("readers").on_thread_start(confine),
+        )?;
+        let mut own =
+            Self { clients: Arc::default(), runtime: runtime.clone(), _own_threads: Some(runtime) };
         // One has been added at each site in turn.
         let observers = Vec::from_iter(venue.profile.observers.ids().iter());
         let connect = async |(&member, paying): (&MemberId, &Client)| {
@@ -57,11 +55,5 @@ impl ReadingClients {
         let clients = stream::iter(&*load.clients).map(connect).buffer_unordered(CONNECTING_MAX);
         own.clients = Arc::new(clients.try_collect().await?);
         Ok(own)
-    }
-}
-
-impl Drop for ReadingClients {
-    fn drop(&mut self) {
-        self.own_runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }

@@ -7,7 +7,7 @@ use kestrel_types::ReplicaId;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::{args::seconds, load::Tally, measure};
+use super::{args::seconds, measure, tally::Tally};
 use crate::cluster::Cluster;
 
 const STEP: Duration = Duration::from_millis(100);
@@ -78,7 +78,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let Episode { wiped_us, serving, copying_us, copied_bytes, expected_us } = episode;
     let (serving_us, later_mb) = (serving.0, (copied_bytes - serving.1) as f64 / 1e6);
     let (back_us, whole_us) = (serving_us + RETURN_US, copying_us.end);
-    let p99_ms = |due_us| findings.worst_site_p99_ms(due_us, |_| true);
+    let p99_ms = |due_us| findings.worst_site_p99_ms(due_us);
     let before_us = |seconds: u64| wiped_us.saturating_sub(seconds * 1_000_000);
     let between_s = |from_us: u64, to_us: u64| (to_us as f64 - from_us as f64) / 1e6;
     let (bench, copied_mb) = (findings.report()?, copied_bytes as f64 / 1e6);

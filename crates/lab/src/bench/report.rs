@@ -25,6 +25,7 @@ pub struct Report {
     /// The longest that a gateway asked members to leave between sends. It is part of their waits.
     pub(super) send_interval_ms_max: f64,
     pub(super) sites: Vec<SiteReport>,
+    pub(super) real_clients: RealReport,
     pub(super) faults: Vec<FaultReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) heavy: Option<HeavyReport>,
@@ -49,6 +50,8 @@ pub struct Report {
     pub(super) settled: u64,
     pub(super) refused: u64,
     pub(super) repeats: u64,
+    /// The messages with batches that all members sent, over the planned time.
+    pub(super) messages_per_second: u64,
     /// Batches that were turned away for overload, and sent again.
     pub(super) overloads: u64,
     pub(super) failovers: u64,
@@ -80,6 +83,15 @@ pub(super) struct SiteReport {
     pub(super) waits: Waits,
     pub(super) floor_ms: f64,
     pub(super) stall_ms_max: f64,
+}
+
+/// The members that use the real client.
+#[derive(Serialize)]
+pub(super) struct RealReport {
+    pub(super) members: usize,
+    #[serde(flatten)]
+    pub(super) waits: Waits,
+    pub(super) worst_site_p99_ms: f64,
 }
 
 /// A fault, and the time from it until the next.
@@ -143,7 +155,17 @@ impl fmt::Display for Report {
         self.attack.iter().try_for_each(|attack| write!(f, "{attack}"))?;
         self.write_costs(f)?;
         let Self { settled, refused, repeats, height, digest, overloads, failovers, .. } = self;
-        writeln!(f, "clients  {overloads} batches held back, {failovers} failovers")?;
+        let messages = self.messages_per_second;
+        writeln!(
+            f,
+            "clients  {messages} messages/s, {overloads} batches held back, {failovers} failovers"
+        )?;
+        let RealReport { members, waits: Waits { p99_ms, .. }, worst_site_p99_ms: worst } =
+            &self.real_clients;
+        writeln!(
+            f,
+            "real     {members} on the real client: p99 {p99_ms:.1} ms, {worst:.1} at the worst site"
+        )?;
         if let longest @ 1.. = self.unconnected_ms_max {
             writeln!(f, "outage   no member was without a gateway for over {longest} ms")?;
         }
@@ -216,7 +238,11 @@ impl Report {
         if costs.observers_cores > 0.0 {
             write!(f, "all observers {:.2}; ", costs.observers_cores)?;
         }
-        writeln!(f, "load {load_cores:.2}, proxy {proxy_cores:.2}")?;
+        let (audit, steal) = (costs.audit_cores, costs.steal_percent);
+        writeln!(
+            f,
+            "load {load_cores:.2}, proxy {proxy_cores:.2}, audit {audit:.2}; steal {steal:.1}%"
+        )?;
         let Costs { replica_rss_mb_max: most, replica_rss_mb_end: end, .. } = costs;
         writeln!(f, "memory   {most:.0} MiB a replica at most, {end:.0} at the end")?;
         if let Some(bytes) = self.history_bytes_per_transfer {

@@ -1,6 +1,6 @@
 //! The cluster under test: one that the benchmark starts, or one that it is given.
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc};
+use std::{fs, path::PathBuf, sync::Arc};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
@@ -12,7 +12,7 @@ use kestrel_types::{
 use kestrel_wan::Site;
 use tokio::time::timeout;
 
-use super::{args::Args, attack::Attack, traffic::Traffic};
+use super::{args::Args, attack::Attack};
 use crate::cluster::{Cluster, Genesis, Spec, TIMEOUT, read_key};
 
 pub(super) struct Venue {
@@ -24,13 +24,11 @@ pub(super) struct Venue {
     site_profiles: Vec<Profile>,
     /// Whether their connections may pass through a proxy in this process.
     pub(super) has_proxy: bool,
-    /// The members to whom `init` gave no key.
-    admitted: HashMap<MemberId, MemberKey>,
 }
 
 impl Venue {
     /// Returns once the cluster is ready and its leader placed.
-    pub(super) async fn open(args: &Args) -> Result<Self> {
+    pub(super) async fn open(args: &Args, is_signed: bool) -> Result<Self> {
         if let Some(dir) = args.remote.cluster_dir.clone() {
             let profile = Profile::load(dir.join("cluster.toml"))?;
             return Self::elsewhere(dir, vec![profile.clone(); profile.replicas.len()], false);
@@ -50,7 +48,7 @@ impl Venue {
             members: args.attack.as_ref().map_or(1, |_| args.load.members + Attack::MEMBERS),
             is_unlimited: args.trace.is_some() || !args.load.fits_default_limits(),
             rules: None,
-            policy: Policy { requires_signatures: args.load.signed, approvals: 0 },
+            policy: Policy { requires_signatures: is_signed, approvals: 0 },
             settings: args.cluster.settings(),
             cores: args.cluster.cores,
             parent_dir: args.cluster.dir.clone().unwrap_or_else(std::env::temp_dir),
@@ -81,19 +79,19 @@ impl Venue {
         has_proxy: bool,
     ) -> Result<Self> {
         let profile = Profile::load(dir.join("cluster.toml"))?;
-        Ok(Self { cluster: None, dir, profile, site_profiles, has_proxy, admitted: HashMap::new() })
+        Ok(Self { cluster: None, dir, profile, site_profiles, has_proxy })
     }
 
     pub(super) fn sites(&self) -> usize {
         self.profile.replicas.len()
     }
 
-    pub(super) fn profile_at(&self, site: Site) -> Profile {
-        self.site_profiles[site].clone()
+    pub(super) fn profile_at(&self, site: Site) -> &Profile {
+        &self.site_profiles[site]
     }
 
     pub(super) fn key(&self, member: MemberId) -> Result<MemberKey> {
-        self.admitted.get(&member).cloned().map_or_else(|| read_key(&self.dir, member), Ok)
+        read_key(&self.dir, member)
     }
 
     /// The operator's client, with no proxy in its way.
@@ -123,9 +121,10 @@ impl Venue {
         Ok(join_all(sites.map(probe)).await.into_iter().flatten().collect())
     }
 
-    /// Admits the senders of a trace who own no account, so that their rows can be refused.
-    pub(super) async fn admit_strangers(&mut self, traffic: &dyn Traffic) -> Result<()> {
-        let mut strangers = traffic.members();
+    /// Admits the senders of a trace who own no account, so that their rows can be refused. Their keys go beside
+    /// the others.
+    pub(super) async fn admit_strangers(&self, members: &[MemberId]) -> Result<()> {
+        let mut strangers = members.to_vec();
         strangers.retain(|&member| self.cluster.is_some() && self.key(member).is_err());
         if strangers.is_empty() {
             return Ok(());
@@ -133,17 +132,20 @@ impl Venue {
         let operator = self.operator()?;
         let own = ClientId { member: MemberId::OPERATOR, number: rand::random() };
         let mut decisions = Vec::new();
+        for &member in &strangers {
+            let identity = Identity { member, key: KeyId(1) };
+            let key = match operator.signs() {
+                true => MemberKey::signing(identity, rand::random()),
+                false => MemberKey { identity, secret: rand::random(), signer: None },
+            };
+            fs::write(self.dir.join(format!("keys/member-{member}.key")), key.export())?;
+        }
         for step in 0..2 {
             for (nth, &member) in (1..).zip(&strangers) {
-                let identity = Identity { member, key: KeyId(1) };
-                let key = self.admitted.entry(member);
-                let key = key.or_insert_with(|| match operator.signs() {
-                    true => MemberKey::signing(identity, rand::random()),
-                    false => MemberKey { identity, secret: rand::random(), signer: None },
-                });
+                let key = self.key(member)?;
                 let command = match step {
                     0 => Admin::AddMember { member, name: format!("member {member}").into() },
-                    _ => Admin::adding(identity, key.credential(Role::Full)),
+                    _ => Admin::adding(key.identity, key.credential(Role::Full)),
                 };
                 let seq = Seq(step * strangers.len() as u64 + nth);
                 decisions.push(operator.submit(own.number, seq, Operation::Admin(command.into())));

@@ -1,0 +1,221 @@
+//! Holds what the members were told against what the log says, and times it.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use anyhow::Result;
+use foldhash::{HashMap, HashSet};
+use kestrel_types::{MemberId, Place};
+
+use super::{
+    record::Answers,
+    register::{Cell, Register},
+    replay::Wrongs,
+    told::{Step, Told},
+    traffic::{RowId, Traffic},
+    waits::{Group, Sample, Samples},
+};
+use crate::cluster::site_of;
+
+/// Who the members of a run are.
+pub(super) struct Members {
+    pub(super) sites: usize,
+    /// By site: whether this machine sends for its members, and so hears what they are told.
+    pub(super) is_ours: Vec<bool>,
+    pub(super) real: HashSet<MemberId>,
+    pub(super) heavy: Option<RangeInclusive<MemberId>>,
+}
+
+impl Members {
+    fn is_ours(&self, member: MemberId) -> bool {
+        self.is_ours[site_of(member, self.sites)]
+    }
+}
+
+/// How a run ended.
+#[derive(Clone, Copy)]
+pub(super) struct Ending {
+    /// No row due from here on was offered.
+    pub(super) end_us: u64,
+    /// What has no answer has waited until this.
+    pub(super) gave_up_us: u64,
+}
+
+pub(super) struct Judge {
+    traffic: Arc<dyn Traffic>,
+    pub(super) members: Members,
+    /// The place of the last event that each member's feed delivered.
+    last_events: HashMap<MemberId, Place>,
+    files: Option<Answers>,
+    /// Each row, and each reaction.
+    pub(super) operations: Samples,
+    /// Each offer, from when it was due until both sides knew its outcome.
+    pub(super) payments: Samples,
+    /// Offers that never ended, and events that a feed never came to.
+    pub(super) missing_events: u64,
+}
+
+impl Judge {
+    pub(super) fn new(traffic: Arc<dyn Traffic>, members: Members, files: Option<Answers>) -> Self {
+        let [operations, payments] =
+            [(); 2].map(|()| Samples::new(traffic.end_us(), members.sites));
+        let last_events = HashMap::default();
+        Self { traffic, members, last_events, files, operations, payments, missing_events: 0 }
+    }
+
+    /// The log must have been replayed through the place that is told, unless it ends before that.
+    pub(super) fn hear(
+        &mut self,
+        register: &mut Register,
+        told: &Told,
+        wrongs: &mut Wrongs,
+    ) -> Result<()> {
+        let Told { member, row, step, .. } = *told;
+        let mut wrong =
+            |why| wrongs.add(format_args!("member {member}: {step:?} of row {row} {why}"));
+        let place = told.verdict.unpack().and_then(|it| it.place()).filter(|_| step.is_event());
+        if let Err(why) = register.tell(told) {
+            wrong(why);
+        } else if !told.is_intact {
+            wrong("is not what was sent");
+        } else if place.is_some_and(|it| self.last_events.insert(member, it) >= Some(it)) {
+            wrong("is out of order");
+        }
+        self.files.iter_mut().try_for_each(|files| files.add_told(&*self.traffic, told))
+    }
+
+    /// Judges the rows of which nothing more is to come. Returns when the oldest other row was due.
+    pub(super) fn advance(
+        &mut self,
+        register: &mut Register,
+        end_us: u64,
+        wrongs: &mut Wrongs,
+    ) -> Result<u64> {
+        let (is_ours, sites) = (self.members.is_ours.clone(), self.members.sites);
+        let is_finished = |cells: &[Cell]| {
+            let is_decided =
+                |step| cells.get(step as usize).is_some_and(|it: &Cell| it.truth().is_some());
+            let is_awaited = |cell: &Cell| {
+                cell.told().is_none()
+                    && cell.truth().is_some_and(|(to, _)| is_ours[site_of(to, sites)])
+            };
+            is_decided(Step::Answer)
+                && is_decided(Step::Notice) == is_decided(Step::PayersEnd)
+                && !cells.iter().any(is_awaited)
+        };
+        let (keeps_order, ending) = (self.files.is_some(), Ending { end_us, gave_up_us: 0 });
+        let judge = |row, cells: &[Cell]| self.judge(row, cells, ending, wrongs);
+        let unfinished = register.judge_finished(keeps_order, is_finished, judge)?;
+        Ok(unfinished.into_iter().map(|row| self.traffic.heading(row).0).min().unwrap_or(u64::MAX))
+    }
+
+    /// Judges all other rows, and completes the files.
+    pub(super) fn finish(
+        &mut self,
+        register: &mut Register,
+        ending: Ending,
+        wrongs: &mut Wrongs,
+    ) -> Result<()> {
+        register.judge_finished(
+            true,
+            |_| true,
+            |row, cells| self.judge(row, cells, ending, wrongs),
+        )?;
+        self.files.take().map_or(Ok(()), Answers::close)
+    }
+
+    fn judge(
+        &mut self,
+        row: RowId,
+        cells: &[Cell],
+        ending: Ending,
+        wrongs: &mut Wrongs,
+    ) -> Result<()> {
+        for (step, cell) in Step::ALL.into_iter().zip(cells) {
+            let truth = cell.truth();
+            if cell.is_wrong() {
+                let (told, truth) = (cell.told(), truth.map(|(_, verdict)| verdict));
+                wrongs.add(format_args!(
+                    "{step:?} of row {row} was {told:?}; the log says {truth:?}"
+                ));
+            } else if let Some((member, verdict)) = truth
+                && step.is_event()
+                && cell.told().is_none()
+                && self.members.is_ours(member)
+            {
+                if self.last_events.get(&member).copied() > verdict.place() {
+                    wrongs
+                        .add(format_args!("member {member}'s feed left out {step:?} of row {row}"));
+                } else {
+                    self.missing_events += 1;
+                }
+            }
+        }
+        let (due_us, sender) = self.traffic.heading(row);
+        if due_us >= ending.end_us {
+            return Ok(());
+        }
+        let is_sent_here = self.members.is_ours(sender);
+        if is_sent_here {
+            let answer = &cells[Step::Answer as usize];
+            self.operations.add(self.sample(row, (sender, due_us), &[answer], ending));
+            self.files.iter_mut().try_for_each(|files| files.add_answer(row, answer.told()))?;
+        }
+        let [answer, notice, reaction, payers_end, payees_end] = cells else { return Ok(()) };
+        let Some((payee, _)) = notice.truth() else {
+            if is_sent_here {
+                self.payments.add(self.sample(row, (sender, due_us), &[answer], ending));
+            }
+            return Ok(());
+        };
+        self.missing_events += u64::from(payers_end.truth().is_none());
+        let reacts = self.traffic.reaction(row).filter(|_| self.members.is_ours(payee));
+        if let Some(reacts) = reacts {
+            let due_us = notice.told().map_or(due_us, |(_, seen_us)| seen_us + reacts.after_us);
+            self.operations.add(self.sample(row, (payee, due_us), &[reaction], ending));
+            let files = self.files.as_mut().filter(|_| notice.told().is_some());
+            files
+                .into_iter()
+                .try_for_each(|it| it.add_reaction(&self.traffic.row(row), reaction.told()))?;
+        }
+        if is_sent_here {
+            // Another load machine's payee is not waited for.
+            let is_awaited = payee != sender && self.members.is_ours(payee);
+            let payees = if reacts.is_some() {
+                reaction
+            } else if is_awaited {
+                payees_end
+            } else {
+                payers_end
+            };
+            self.payments.add(self.sample(row, (sender, due_us), &[payers_end, payees], ending));
+        }
+        Ok(())
+    }
+
+    /// The wait of a member from some time until all these cells were told.
+    fn sample(
+        &self,
+        row: RowId,
+        (member, due_us): (MemberId, u64),
+        cells: &[&Cell],
+        ending: Ending,
+    ) -> Sample {
+        let told_us = cells.iter().try_fold(0, |last_us, cell| Some(cell.told()?.1.max(last_us)));
+        let Members { sites, real, heavy, .. } = &self.members;
+        let is_heavy = self.traffic.is_heavy(row);
+        Sample {
+            due_us,
+            // The last reactions fall due after the run's end, and count with its last moment.
+            counted_us: due_us.min(ending.end_us - 1),
+            end_us: told_us.unwrap_or(ending.gave_up_us).max(due_us),
+            is_answered: told_us.is_some(),
+            is_wrong: cells.iter().any(|cell| cell.is_wrong()),
+            group: Group {
+                site: site_of(member, *sites) as u8,
+                is_real: real.contains(&member),
+                is_heavy,
+                is_bystander: !is_heavy && heavy.as_ref().is_none_or(|it| !it.contains(&member)),
+            },
+        }
+    }
+}
