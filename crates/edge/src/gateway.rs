@@ -119,7 +119,7 @@ impl Gateway {
     }
 
     /// Likewise, for payment ids that were first sent after the height `since`.
-    pub(crate) fn submit_since(
+    pub fn submit_since(
         &self,
         batch: &Batch,
         since: Option<u64>,

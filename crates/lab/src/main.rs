@@ -42,6 +42,9 @@ enum Command {
     Rebuild(Box<bench::rebuild::Args>),
     /// Run whole clusters under a seeded network, disk and clock, and check every promise
     Sim(kestrel_lab::sim::Args),
+    /// One voter of `bench --one-site`, which starts it
+    #[command(hide = true)]
+    Start(bench::StartArgs),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -59,6 +62,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Offers(args) => print(&kestrel_lab::history::offers::run(&args)?, json),
         Command::Rebuild(args) => print(&bench::rebuild::run(&args)?, json),
         Command::Sim(args) => print(&kestrel_lab::sim::run(&args)?, json),
+        Command::Start(args) => bench::start_replica(&args).map(|()| ExitCode::SUCCESS),
     }
 }
 

@@ -113,6 +113,164 @@ fn a_trace_is_sent_as_it_stands_and_recorded() {
     }
 }
 
+/// Each row's sender, accounts, amount, id, lifetime and reaction; its answer; and its payee, its end and the answer to
+/// its reaction.
+type OfferRow = (&'static str, &'static str, Option<(&'static str, &'static str, &'static str)>);
+
+/// Member 4 is paused for two seconds. No lifetime is short unless the offer must expire whatever the timing.
+const OFFER_ROWS: [OfferRow; 14] = [
+    ("1,10,20,60,1,600000,1,0", "settled", Some(("2", "accepted", "settled"))),
+    ("1,10,20,60,1,600000,1,0", "settled", None),
+    ("1,10,20,61,1,600000,1,0", "conflict", None),
+    ("1,10,20,60,1,600001,1,0", "conflict", None),
+    ("2,20,30,5,1,600000,2,300", "settled", Some(("3", "rejected", "settled"))),
+    ("3,30,10,7,2,1,0,0", "settled", Some(("1", "expired", ""))),
+    ("3,30,40,8,3,1,1,500", "settled", Some(("4", "expired", "refused:offer_expired"))),
+    ("2,20,40,9,18446744073709551615,600000,1,0", "settled", Some(("4", "accepted", "settled"))),
+    ("4,40,1,2,5,600000,1,0", "settled", Some(("0", "accepted", "settled"))),
+    ("1,10,11,3,6,600000,1,0", "settled", Some(("1", "accepted", "settled"))),
+    ("1,10,20,999,7,600000,1,0", "refused:insufficient_funds", None),
+    ("1,10,99,1,8,600000,1,0", "refused:unknown_payee", None),
+    ("1,10,20,1,9,0,1,0", "refused:invalid_lifetime", None),
+    ("55,10,20,1,10,600000,1,0", "refused:not_owner", None),
+];
+
+#[test]
+fn a_trace_of_offers_is_recorded_alike_by_lean_and_real_clients_in_several_processes() {
+    // Each process has one real client, so the first run has both kinds.
+    for flags in ["--load-processes 2", "--real-clients 100"] {
+        let dir = tempfile::tempdir().unwrap();
+        let write = |name: &str, text: &str| fs::write(dir.path().join(name), text).unwrap();
+        let line = |(row, ..): &OfferRow| {
+            let cells = Vec::from_iter(row.split(','));
+            format!("0,{},0,0,{},0,{}\n", cells[0], cells[1..6].join(","), cells[6..].join(","))
+        };
+        let header = "at_us,member,client,seq,from,to,amount,id,lifetime_ms,details,react,react_ms";
+        write(
+            "trace.csv",
+            &format!("{header}\n{}", String::from_iter(OFFER_ROWS.iter().map(line))),
+        );
+        write(
+            "pauses.csv",
+            "member,from_us,until_us\n4,0,1500000\n4,1000000,2000000\n1,0,1000000\n",
+        );
+        write(
+            "genesis.csv",
+            "account,member,balance\n1,0,0\n10,1,100\n11,1,0\n20,2,50\n30,3,50\n40,4,50\n",
+        );
+        let files = "--genesis genesis.csv --trace trace.csv --record out";
+        let report = report(
+            &format!("bench {files} --replicas 3 --wan none --patience 120 {flags}"),
+            dir.path(),
+        );
+        assert_eq!([&report["offered"], &report["answered"], &report["wrong"]], [20, 20, 0]);
+        check_offer_files(&dir.path().join("out"));
+    }
+}
+
+fn check_offer_files(out: &Path) {
+    let [answers, log, events, reactions] =
+        ["answers", "log", "events", "reactions"].map(|name| csv(&out.join(format!("{name}.csv"))));
+    assert_eq!(log[0][8..].join(","), "outcome,kind,id,lifetime_ms,details");
+    assert_eq!(events[0].join(","), "member,payer,id,kind,height,index,seen_us,intact");
+    assert_eq!(reactions[0].join(","), "payer,id,outcome,height,index,answered_us");
+    assert_eq!(
+        [answers.len(), log.len(), events.len(), reactions.len()],
+        [1 + 14, 1 + 11 + 7, 1 + 20, 1 + 6]
+    );
+    let only = |file: &[Vec<String>], pattern: String| {
+        let is_like = |line: &&Vec<String>| {
+            line.iter().zip(pattern.split(',')).all(|(it, part)| part == "*" || part == it)
+        };
+        let found = Vec::from_iter(file.iter().filter(is_like));
+        assert_eq!(found.len(), 1, "{pattern} in {file:?}");
+        found[0].clone()
+    };
+    let number = |cell: &str| cell.parse::<u64>().unwrap();
+    for (nth, (row, outcome, made)) in OFFER_ROWS.into_iter().enumerate() {
+        let [payer, from, to, amount, id, lifetime, _, react_ms] =
+            Vec::from_iter(row.split(','))[..]
+        else {
+            unreachable!()
+        };
+        let place = only(&answers, format!("{nth},{outcome}"))[2..4].join(",");
+        if outcome != "conflict" {
+            only(
+                &log,
+                format!(
+                    "{place},{payer},0,0,{from},{to},{amount},{outcome},offered,{id},{lifetime},0"
+                ),
+            );
+        }
+        let Some((payee, end, reaction)) = made else { continue };
+        let seen_us =
+            number(&only(&events, format!("{payee},{payer},{id},offered,{place},*,1"))[6]);
+        let place = only(&log, format!("*,*,{payer},0,0,0,0,0,0,{end},{id},0,0"))[..2].join(",");
+        for member in [payer, payee] {
+            only(&events, format!("{member},{payer},{id},{end},{place},*,1"));
+        }
+        if !reaction.is_empty() {
+            let answered_us =
+                number(&only(&reactions, format!("{payer},{id},{reaction},{place}"))[5]);
+            assert!(answered_us >= seen_us + 1000 * number(react_ms));
+        }
+    }
+    for (member, resumed_us) in [("1", 1_000_000), ("4", 2_000_000)] {
+        assert!(
+            events.iter().filter(|it| it[0] == member).all(|it| number(&it[6]) >= resumed_us),
+            "{events:?}"
+        );
+    }
+    for id in 0..3 {
+        let balances = fs::read_to_string(out.join(format!("balances-{id}.csv"))).unwrap();
+        assert_eq!(balances, "account,balance\n1,2\n10,37\n11,3\n20,101\n30,50\n40,57\n");
+    }
+}
+
+#[test]
+fn lean_clients_take_their_offers_and_feeds_past_dead_and_silent_replicas_while_the_log_is_checked()
+{
+    let dir = tempfile::tempdir().unwrap();
+    let load = "--signed --offers --reference-bytes 32 --rate 3000 --seconds 4 --retention-mib 1";
+    let faults = "--replicas 5 --fault 1:kill:0 --fault 2:pause:1 --load-processes 2";
+    let report = report(&format!("bench {SMALL} {load} {faults}"), dir.path());
+    assert_every_offer_was_accepted(&report, 6000);
+    assert!(
+        report["failovers"].as_u64() > Some(2) && report["messages_per_second"].as_u64() > Some(0)
+    );
+    assert_eq!(report["real_clients"]["members"], 2);
+    assert!(
+        report["real_clients"]["p99_ms"].as_f64() > Some(0.0)
+            && report["steal_percent"].is_number()
+    );
+}
+
+/// Each offer that was not refused counts again, for its acceptance.
+fn assert_every_offer_was_accepted(report: &Value, offers: u64) {
+    let operations = 2 * offers - report["refused"].as_u64().unwrap();
+    assert_eq!(
+        [&report["offered"], &report["answered"], &report["wrong"]],
+        [operations, operations, 0]
+    );
+    assert!(operations > offers * 39 / 20);
+}
+
+#[test]
+fn one_site_runs_four_voters_and_checks_the_operations_of_all_sites() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = report(
+        &format!("bench {SMALL} --one-site --signed --offers --rate 2000 --seconds 2"),
+        dir.path(),
+    );
+    assert_every_offer_was_accepted(&report, 2000);
+    assert_eq!(report["replicas_checked"], serde_json::json!([2, 3, 4, 6]));
+    let [site] = &report["sites"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!((&site["site"], &site["p99_ms"]), (&6.into(), &report["p99_ms"]));
+    assert!(site["p50_ms"].as_f64() >= Some(106.0) && report["payment_p99_ms"].is_number());
+    let [real, presigned] = [site, &report["presigned"]].map(|it| it["answered"].as_u64().unwrap());
+    assert!(real + presigned == report["answered"] && real < presigned);
+}
+
 #[test]
 fn missing_answers_fail_the_benchmark() {
     let dir = tempfile::tempdir().unwrap();

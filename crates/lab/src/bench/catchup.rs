@@ -60,6 +60,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let mut bench = args.bench.clone();
     ensure!(bench.remote.cluster_dir.is_none(), "catchup needs a cluster of its own");
     ensure!(args.replica.index() < bench.cluster.replicas, "there is no replica {}", args.replica);
+    ensure!(!bench.one_site, "catchup needs every voter, so it cannot take --one-site");
     bench.load.seconds += Duration::from_secs(args.blocks / BLOCKS_PER_SECOND_MIN);
     bench.cluster.prepare_network()?;
     let script = async |cluster: &Cluster, tally: &Tally| fall_behind(args, cluster, tally).await;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_client::{Completion, Error, FeedEvent, protocol::Origin};
-use kestrel_types::{EventKind, LedgerEvent, MemberId, OfferEnd, Outcome, Request, Seq};
+use kestrel_types::{EventKind, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Request, Seq};
 
 use super::{
     tally::Tally,
@@ -18,6 +18,11 @@ use crate::model::Payment;
 
 /// Marks the tag of a reaction. Its row is in the lower bits.
 const REACTION_TAG: u64 = 1 << RowId::BITS;
+
+/// The row of the offer that a request with this tag reacts to, if it is a reaction.
+pub(super) fn reaction_of(tag: u64) -> Option<RowId> {
+    (tag & REACTION_TAG != 0).then_some(tag as RowId)
+}
 
 thread_local! {
     /// Gathers what one call is told, so that the tally's lock is taken once and briefly.
@@ -37,6 +42,8 @@ pub(super) struct Desk {
     pub(super) lane: usize,
     pub(super) tally: Arc<Tally>,
     pub(super) traffic: Arc<dyn Traffic>,
+    /// Without a feed, the answer to its reaction stands for its notice of an offer.
+    pub(super) has_feed: bool,
     /// Whether this machine sends for all members, so that a payer can await its payee's notice.
     pub(super) has_every_payee: bool,
 }
@@ -47,8 +54,13 @@ impl Desk {
         let origin =
             if row.offer.is_some() { self.offers_origin() } else { row.client.number.into() };
         let first = row.offer.and_then(|it| self.traffic.first_offer(self.member, it.id));
-        let awaited = 1 + if first == Some(*id) { self.events_awaited() } else { 0 };
+        let awaited = if first == Some(*id) { self.awaited_for_new_row() } else { 1 };
         (Outgoing { origin, request: row.request(*seq), tag: (*id).into() }, awaited)
+    }
+
+    pub(super) fn react(&self, offer: RowId, operation: Operation) -> Outgoing {
+        let (request, tag) = (Request { seq: Seq(0), operation }, REACTION_TAG | u64::from(offer));
+        Outgoing { origin: self.offers_origin(), request, tag }
     }
 
     /// Reactions have the same, so that they share batches with offers.
@@ -56,9 +68,10 @@ impl Desk {
         self.tally.since().map_or(0.into(), |height| Origin::from(0).since(height))
     }
 
-    /// What a payer awaits for each id: the offer's end, and its payee's notice.
-    fn events_awaited(&self) -> u64 {
-        1 + u64::from(self.has_every_payee)
+    /// What the first row of a number or an id awaits: its answer, and an offer's end and its payee's notice.
+    pub(super) fn awaited_for_new_row(&self) -> u64 {
+        let events = u64::from(self.has_feed) + u64::from(self.has_every_payee);
+        1 + if self.traffic.has_offers() { events } else { 0 }
     }
 
     pub(super) fn complete(&self, completions: &[Completion]) {
@@ -66,7 +79,7 @@ impl Desk {
         self.noting(|told| {
             for Completion { tag, result } in completions {
                 let row = *tag as RowId;
-                let step = if tag & REACTION_TAG == 0 { Step::Answer } else { Step::Reaction };
+                let step = if reaction_of(*tag).is_none() { Step::Answer } else { Step::Reaction };
                 let verdict = match result {
                     Ok(decision) => Some(Verdict::Decided(decision.outcome, decision.place)),
                     Err(Error::Conflict) => Some(Verdict::Conflict),
@@ -78,7 +91,8 @@ impl Desk {
                 let is_unmade =
                     matches!(verdict, None | Some(Verdict::Decided(Outcome::Refused(_), _)));
                 if is_unmade && step == Step::Answer && self.is_first_such_offer(row) {
-                    ended += self.events_awaited();
+                    ended += self.awaited_for_new_row() - 1;
+                    self.tally.refused.lock().push(row);
                 }
                 let (member, is_intact) = (self.member, true);
                 told.extend(verdict.map(|it| Told {
@@ -151,9 +165,7 @@ impl Desk {
         self.tally.awaited.fetch_add(awaited + reactions.len() as u64, SeqCst);
         self.tally.ended.fetch_add(ended, SeqCst);
         for (row, after_us, operation) in reactions {
-            let (request, tag) =
-                (Request { seq: Seq(0), operation }, REACTION_TAG | u64::from(row));
-            react(at_us + after_us, Outgoing { origin: self.offers_origin(), request, tag });
+            react(at_us + after_us, self.react(row, operation));
         }
     }
 

@@ -14,6 +14,7 @@ use super::{
     audit::Audit,
     closes,
     faults::Happened,
+    judge::Sender,
     observe::Observed,
     record,
     report::{CloseReport, FaultReport, HeavyReport, RealReport, Report, SiteReport},
@@ -48,6 +49,27 @@ impl<'a> Findings<'a> {
         &self.audit.judge.operations
     }
 
+    /// The sites whose members' waits count, which are all but those whose batches are presigned.
+    fn timed_sites(&self) -> impl Iterator<Item = usize> {
+        (0..self.observed.sites).filter(|site| self.is_timed(*site))
+    }
+
+    fn is_timed(&self, site: usize) -> bool {
+        self.audit.judge.members.senders[site] != Sender::Injectors
+    }
+
+    /// The counts are of all rows.
+    fn overall_waits(&self) -> Waits {
+        let all = 0..self.observed.end_us;
+        let counted = Waits { wrong: self.audit.wrongs.count, ..self.waits(all.clone(), |_| true) };
+        if !self.args.one_site {
+            return counted;
+        }
+        let Waits { p50_ms, p99_ms, p999_ms, max_ms, .. } =
+            self.waits(all, |one| self.is_timed(one.site.into()));
+        Waits { p50_ms, p99_ms, p999_ms, max_ms, ..counted }
+    }
+
     fn measured_from_us(&self) -> u64 {
         self.args.load.measure_from.as_micros() as u64
     }
@@ -67,7 +89,7 @@ impl<'a> Findings<'a> {
             let test = |at_us, group: Group| group.site == site && test(at_us, group);
             self.samples().waits(due_us.clone(), self.measured_from_us(), test).p99_ms
         };
-        (0..self.observed.sites as u8).map(p99_ms).fold(0.0, f64::max)
+        self.timed_sites().map(|site| p99_ms(site as u8)).fold(0.0, f64::max)
     }
 
     pub(super) fn report(&self) -> Result<Report> {
@@ -82,14 +104,12 @@ impl<'a> Findings<'a> {
                 / 1e3,
             stall_ms_max: self.samples().stall_ms(site as u8, self.measured_from_us()..all.end),
         };
-        let sites: Vec<_> = (0..observed.sites).map(site).collect();
+        let sites: Vec<_> = self.timed_sites().map(site).collect();
         let payments =
             audit.judge.payments.waits(all.clone(), self.measured_from_us(), |_, _| true);
         let payments = Some(payments).filter(|it| it.offered > 0);
         let missing = Some(audit.judge.missing_events).filter(|count| *count > 0);
         let messages: u64 = observed.stats.values().map(|stats| stats.messages).sum();
-        let mut waits = self.waits(all, |_| true);
-        waits.wrong = audit.wrongs.count;
         let errors = audit.tally.errors.lock();
         let errors = errors.iter().map(|(error, rows)| format!("{rows} rows ended as: {error}"));
         let answers_in = |second: &[Moment]| second.iter().map(|moment| moment.answered).sum();
@@ -109,6 +129,9 @@ impl<'a> Findings<'a> {
             heavy: args.load.heavy_members().map(|members| self.heavy_report(members)),
             after_overload: (args.load.overload_end_us())
                 .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
+            presigned: args
+                .one_site
+                .then(|| self.waits(all, |one| !self.is_timed(one.site.into()))),
             real_clients: self.real_report(),
             messages_per_second: messages * 1_000_000 / observed.end_us.max(1),
             closes: (!args.closes.is_empty()).then(|| self.close_report()),
@@ -141,7 +164,7 @@ impl<'a> Findings<'a> {
             payment_p50_ms: payments.as_ref().map(|it| it.p50_ms),
             payment_p99_ms: payments.map(|it| it.p99_ms),
             costs: observed.costs.clone(),
-            waits,
+            waits: self.overall_waits(),
             floor_ms: floor.wait.as_micros() as f64 / 1e3,
             stall_ms_max: sites.iter().map(|site| site.stall_ms_max).fold(0.0, f64::max),
             worst_site_p99_ms: sites.iter().map(|site| site.waits.p99_ms).fold(0.0, f64::max),

@@ -7,6 +7,7 @@ use foldhash::{HashMap, HashSet};
 use kestrel_types::{MemberId, Place};
 
 use super::{
+    one_site::ACCEPTED_AFTER_US,
     record::Answers,
     register::{Cell, Register},
     replay::Wrongs,
@@ -16,18 +17,38 @@ use super::{
 };
 use crate::cluster::site_of;
 
+/// How this machine sends for the members of a site.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sender {
+    /// Another machine does.
+    Nobody,
+    Clients,
+    /// They read no feed, and their waits are no member's.
+    Injectors,
+}
+
 /// Who the members of a run are.
 pub(super) struct Members {
     pub(super) sites: usize,
-    /// By site: whether this machine sends for its members, and so hears what they are told.
-    pub(super) is_ours: Vec<bool>,
+    /// By site.
+    pub(super) senders: Vec<Sender>,
     pub(super) real: HashSet<MemberId>,
     pub(super) heavy: Option<RangeInclusive<MemberId>>,
 }
 
 impl Members {
-    fn is_ours(&self, member: MemberId) -> bool {
-        self.is_ours[site_of(member, self.sites)]
+    fn sender(&self, member: MemberId) -> Sender {
+        self.senders[site_of(member, self.sites)]
+    }
+
+    /// Whether the log says that a member of this machine should be told, and it has not been.
+    fn awaits(&self, step: Step, cell: &Cell) -> bool {
+        cell.told().is_none()
+            && cell.truth().is_some_and(|(member, _)| match self.sender(member) {
+                Sender::Nobody => false,
+                Sender::Clients => true,
+                Sender::Injectors => !step.is_event(),
+            })
     }
 }
 
@@ -42,7 +63,7 @@ pub(super) struct Ending {
 
 pub(super) struct Judge {
     traffic: Arc<dyn Traffic>,
-    pub(super) members: Members,
+    pub(super) members: Arc<Members>,
     /// The place of the last event that each member's feed delivered.
     last_events: HashMap<MemberId, Place>,
     files: Option<Answers>,
@@ -58,7 +79,7 @@ impl Judge {
     pub(super) fn new(traffic: Arc<dyn Traffic>, members: Members, files: Option<Answers>) -> Self {
         let [operations, payments] =
             [(); 2].map(|()| Samples::new(traffic.end_us(), members.sites));
-        let last_events = HashMap::default();
+        let (members, last_events) = (Arc::new(members), HashMap::default());
         Self { traffic, members, last_events, files, operations, payments, missing_events: 0 }
     }
 
@@ -90,17 +111,13 @@ impl Judge {
         end_us: u64,
         wrongs: &mut Wrongs,
     ) -> Result<u64> {
-        let (is_ours, sites) = (self.members.is_ours.clone(), self.members.sites);
+        let members = self.members.clone();
         let is_finished = |cells: &[Cell]| {
             let is_decided =
                 |step| cells.get(step as usize).is_some_and(|it: &Cell| it.truth().is_some());
-            let is_awaited = |cell: &Cell| {
-                cell.told().is_none()
-                    && cell.truth().is_some_and(|(to, _)| is_ours[site_of(to, sites)])
-            };
             is_decided(Step::Answer)
                 && is_decided(Step::Notice) == is_decided(Step::PayersEnd)
-                && !cells.iter().any(is_awaited)
+                && !Step::ALL.into_iter().zip(cells).any(|(step, cell)| members.awaits(step, cell))
         };
         let (keeps_order, ending) = (self.files.is_some(), Ending { end_us, gave_up_us: 0 });
         let judge = |row, cells: &[Cell]| self.judge(row, cells, ending, wrongs);
@@ -139,8 +156,7 @@ impl Judge {
                 ));
             } else if let Some((member, verdict)) = truth
                 && step.is_event()
-                && cell.told().is_none()
-                && self.members.is_ours(member)
+                && self.members.awaits(step, cell)
             {
                 if self.last_events.get(&member).copied() > verdict.place() {
                     wrongs
@@ -154,40 +170,53 @@ impl Judge {
         if due_us >= ending.end_us {
             return Ok(());
         }
-        let is_sent_here = self.members.is_ours(sender);
-        if is_sent_here {
+        if self.members.sender(sender) != Sender::Nobody {
             let answer = &cells[Step::Answer as usize];
             self.operations.add(self.sample(row, (sender, due_us), &[answer], ending));
             self.files.iter_mut().try_for_each(|files| files.add_answer(row, answer.told()))?;
         }
-        let [answer, notice, reaction, payers_end, payees_end] = cells else { return Ok(()) };
-        let Some((payee, _)) = notice.truth() else {
-            if is_sent_here {
-                self.payments.add(self.sample(row, (sender, due_us), &[answer], ending));
+        cells
+            .try_into()
+            .map_or(Ok(()), |cells| self.time_offer(row, (sender, due_us), cells, ending))
+    }
+
+    /// Times the reaction to an offer, and the whole payment.
+    fn time_offer(
+        &mut self,
+        row: RowId,
+        (payer, due_us): (MemberId, u64),
+        [answer, notice, reaction, payers_end, payees_end]: &[Cell; Step::ALL.len()],
+        ending: Ending,
+    ) -> Result<()> {
+        let mut last_told = Some([answer, answer]);
+        if let Some((payee, _)) = notice.truth() {
+            self.missing_events += u64::from(payers_end.truth().is_none());
+            let (sender, seen_us) =
+                (self.members.sender(payee), notice.told().map(|(_, at_us)| at_us));
+            let reacts = self.traffic.reaction(row).filter(|_| sender != Sender::Nobody);
+            if let Some(reacts) = reacts {
+                let presigned_us =
+                    (sender == Sender::Injectors).then_some(due_us + ACCEPTED_AFTER_US);
+                let reacted_us = presigned_us.or(seen_us.map(|seen_us| seen_us + reacts.after_us));
+                self.operations.add(self.sample(
+                    row,
+                    (payee, reacted_us.unwrap_or(due_us)),
+                    &[reaction],
+                    ending,
+                ));
+                if let Some(files) = self.files.as_mut().filter(|_| reacted_us.is_some()) {
+                    files.add_reaction(&self.traffic.row(row), reaction.told())?;
+                }
             }
-            return Ok(());
-        };
-        self.missing_events += u64::from(payers_end.truth().is_none());
-        let reacts = self.traffic.reaction(row).filter(|_| self.members.is_ours(payee));
-        if let Some(reacts) = reacts {
-            let due_us = notice.told().map_or(due_us, |(_, seen_us)| seen_us + reacts.after_us);
-            self.operations.add(self.sample(row, (payee, due_us), &[reaction], ending));
-            let files = self.files.as_mut().filter(|_| notice.told().is_some());
-            files
-                .into_iter()
-                .try_for_each(|it| it.add_reaction(&self.traffic.row(row), reaction.told()))?;
-        }
-        if is_sent_here {
-            // Another load machine's payee is not waited for.
-            let is_awaited = payee != sender && self.members.is_ours(payee);
-            let payees = if reacts.is_some() {
-                reaction
-            } else if is_awaited {
-                payees_end
-            } else {
-                payers_end
+            last_told = match sender {
+                Sender::Injectors => None,
+                Sender::Clients if reacts.is_some() => Some([payers_end, reaction]),
+                Sender::Clients if payee != payer => Some([payers_end, payees_end]),
+                Sender::Clients | Sender::Nobody => Some([payers_end, payers_end]),
             };
-            self.payments.add(self.sample(row, (sender, due_us), &[payers_end, payees], ending));
+        }
+        if let Some(cells) = last_told.filter(|_| self.members.sender(payer) == Sender::Clients) {
+            self.payments.add(self.sample(row, (payer, due_us), &cells, ending));
         }
         Ok(())
     }
@@ -201,7 +230,7 @@ impl Judge {
         ending: Ending,
     ) -> Sample {
         let told_us = cells.iter().try_fold(0, |last_us, cell| Some(cell.told()?.1.max(last_us)));
-        let Members { sites, real, heavy, .. } = &self.members;
+        let Members { sites, real, heavy, .. } = &*self.members;
         let is_heavy = self.traffic.is_heavy(row);
         Sample {
             due_us,
@@ -219,3 +248,6 @@ impl Judge {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

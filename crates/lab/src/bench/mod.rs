@@ -23,6 +23,7 @@ mod lean;
 mod load;
 mod monitor;
 mod observe;
+mod one_site;
 mod processes;
 mod quantiles;
 mod read_flood;
@@ -54,7 +55,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_types::MemberId;
 
-pub use self::{args::Args, report::Report};
+pub use self::{
+    args::Args,
+    one_site::{StartArgs, start_replica},
+    report::Report,
+};
 use self::{
     audit::Audit,
     drawn::Drawn,
@@ -119,7 +124,7 @@ async fn measure<T: Default>(
     let venue = Venue::open(args, is_signed).await?;
     let (books, members) = accounts.await??;
     venue.admit_strangers(&members).await?;
-    let mut shares = processes::shares(args, &venue, members);
+    let mut shares = processes::shares(args, &venue, members.clone());
     let cores = std::thread::available_parallelism()?.get();
     let auditors = Threads::start(audit::THREAD_NAME, cores.min(AUDIT_THREADS_MAX))?;
     let operator = {
@@ -129,6 +134,10 @@ async fn measure<T: Default>(
     let mut audit =
         Audit::open(args, operator, (traffic.clone(), books), roles(args, &venue, &shares)).await?;
 
+    if args.one_site {
+        progress.say("signing the other sites' batches");
+    }
+    let injectors = Processes::inject(args, &venue, (first_client, &audit.tally), members).await?;
     progress.say("connecting the members");
     let (connecting, own) = (Instant::now(), shares.remove(0));
     let mut others = Processes::spawn(args, &venue, (first_client, &audit.tally), shares).await?;
@@ -145,7 +154,8 @@ async fn measure<T: Default>(
         let followed = runtime.block_on(audit.follow(may_raise_since, done));
         (audit, followed)
     });
-    let (mut observed, scripted) = observe(args, &venue, (load, others), &progress, script).await?;
+    let (mut observed, scripted) =
+        observe(args, &venue, (load, others.and(injectors)), &progress, script).await?;
     drop(running);
 
     progress.say("checking every answer");
@@ -217,7 +227,7 @@ fn roles(args: &Args, venue: &Venue, shares: &[Share]) -> Members {
     let all = shares.iter().flat_map(|share| share.reals(args));
     Members {
         sites: venue.sites(),
-        is_ours: (0..venue.sites()).map(|site| args.remote.sends_for(site)).collect(),
+        senders: (0..venue.sites()).map(|site| venue.sender(args, site)).collect(),
         real: all.filter_map(|(member, is_real)| is_real.then_some(member)).collect(),
         heavy: args.load.heavy_members(),
     }

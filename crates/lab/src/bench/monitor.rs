@@ -127,6 +127,8 @@ struct Watched {
 
 pub(super) struct Monitor<'a> {
     cluster: &'a Cluster,
+    /// Replicas whose processes also send load. Their costs count only towards the leader's.
+    injectors: &'a [ReplicaId],
     start: Instant,
     sampled: Instant,
     replicas: Vec<Watched>,
@@ -138,9 +140,10 @@ pub(super) struct Monitor<'a> {
 }
 
 impl<'a> Monitor<'a> {
-    pub(super) fn new(cluster: &'a Cluster, start: Instant) -> Self {
+    pub(super) fn new(cluster: &'a Cluster, injectors: &'a [ReplicaId], start: Instant) -> Self {
         Self {
             cluster,
+            injectors,
             start,
             sampled: start,
             replicas: vec![Watched::default(); cluster.ids().len()],
@@ -220,6 +223,10 @@ impl<'a> Monitor<'a> {
                 for usage in [role, &mut watched.always] {
                     *usage = Usage { cpu_s: usage.cpu_s + used_s, wall_s: usage.wall_s + wall_s };
                 }
+            }
+            if self.injectors.contains(&id) {
+                *watched = Watched { last: watched.last, ..Watched::default() };
+                continue;
             }
             let status = fs::read_to_string(proc.join("status")).unwrap_or_default();
             let rss_mb_max = watched.memory.rss_mb_max.max(mib(&status, "VmHWM:"));

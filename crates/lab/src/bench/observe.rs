@@ -109,7 +109,9 @@ pub(super) async fn observe<T: Default>(
     reading.start(args, &load, start)?;
     tokio::time::sleep_until(start.into()).await;
 
-    let mut monitor = venue.cluster.as_deref().map(|cluster| Monitor::new(cluster, start));
+    let injectors = venue.one_site.as_ref().map_or(&[][..], |it| &it.injectors);
+    let mut monitor =
+        venue.cluster.as_deref().map(|cluster| Monitor::new(cluster, injectors, start));
     let mut striker = venue.cluster.clone().map(Striker::new);
     let work = async {
         let faults = OptionFuture::from(striker.as_mut().map(|one| one.run(&args.faults, start)));
@@ -185,12 +187,14 @@ async fn drain(
     const INTERVAL: Duration = Duration::from_millis(25);
     let (tally, waits_until_us) = (load.tally.clone(), load.traffic.waits_until_us());
     let (mut awaited, mut ended, mut height, mut progress_at) = (0, 0, Height(0), Instant::now());
+    let mut refused = Vec::new();
     loop {
         tokio::time::sleep(INTERVAL).await;
         let (now_us, end_us, ended_before) = (tally.now_us(), tally.end_us(), ended);
         let mut is_offering = now_us < end_us;
-        for one in others.progress(&tally).await?.into_iter().chain([processes::Progress::of(load)])
-        {
+        let theirs = others.progress(&tally, &std::mem::take(&mut refused)).await?;
+        for one in theirs.into_iter().chain([processes::Progress::of(load)]) {
+            refused.extend(one.news.refused);
             is_offering |= one.is_offering;
             (awaited, ended) = (awaited + one.news.awaited, ended + one.news.ended);
             height = one.news.bundles.iter().fold(height, |highest, it| highest.max(it.height));

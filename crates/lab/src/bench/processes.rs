@@ -20,17 +20,21 @@ use kestrel_types::{Height, MemberId, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    process::{Child, ChildStdin, ChildStdout, Command},
+    net::UnixStream,
+    process::{Child, Command},
 };
 
 pub(super) use self::child::serve;
 use super::{
     args::Args,
     feeds::FeedCounts,
+    judge::Sender,
     load::{ClientCounts, Load, Share, members_max},
     monitor::OwnCpu,
+    one_site,
     readers::ReadCounts,
     tally::{News, Tally},
+    traffic::RowId,
     venue::Venue,
 };
 use crate::cluster::site_of;
@@ -50,9 +54,10 @@ struct Briefing {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Order {
-    /// Offer no row that is due from `end_us` on, and send the [`Progress`].
-    Report { end_us: u64, since: Option<Height> },
+pub(super) enum Order {
+    /// Offer no row that is due from `end_us` on, and send the [`Progress`]. These offers have been `refused` since
+    /// the last such order.
+    Report { end_us: u64, since: Option<Height>, refused: Vec<RowId> },
     /// Read the feeds through this height, and send the [`Results`].
     Finish(Height),
 }
@@ -80,26 +85,50 @@ pub(super) struct Counts {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Results {
-    counts: Counts,
+pub(super) struct Results {
+    /// With the process's CPU time while the load ran. An injector has no clients, and is part of a replica.
+    counts: Option<(Counts, OwnCpu)>,
     errors: BTreeMap<String, u64>,
     late_us_max: u64,
-    /// While the load ran.
-    cpu: OwnCpu,
+}
+
+impl Results {
+    pub(super) fn of(tally: &Tally, counts: Option<(Counts, OwnCpu)>) -> Self {
+        Self {
+            counts,
+            errors: tally.errors.lock().clone(),
+            late_us_max: tally.late_us_max.load(Relaxed),
+        }
+    }
 }
 
 /// Values that go both ways, each after its length.
-struct Channel<R, W>(R, W);
+pub(super) struct Channel(Box<dyn AsyncRead + Unpin>, Box<dyn AsyncWrite + Unpin>);
 
-impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Channel<R, W> {
-    async fn send(&mut self, value: &impl Serialize) -> Result<()> {
+impl Channel {
+    pub(super) fn new(
+        input: impl AsyncRead + Unpin + 'static,
+        output: impl AsyncWrite + Unpin + 'static,
+    ) -> Self {
+        Self(Box::new(input), Box::new(output))
+    }
+
+    /// See [`Processes::start`].
+    pub(super) async fn receive_start(&mut self) -> Result<Instant> {
+        Ok(match self.receive::<SystemTime>().await?.elapsed() {
+            Ok(since) => Instant::now() - since,
+            Err(early) => Instant::now() + early.duration(),
+        })
+    }
+
+    pub(super) async fn send(&mut self, value: &impl Serialize) -> Result<()> {
         let bytes = codec::encode(value);
         self.1.write_u64(bytes.len() as u64).await?;
         self.1.write_all(&bytes).await?;
         Ok(self.1.flush().await?)
     }
 
-    async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+    pub(super) async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
         let length =
             self.0.read_u64().await.context("another process of this benchmark has ended")?;
         let mut bytes = vec![0; length as usize];
@@ -109,11 +138,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Channel<R, W> {
 }
 
 /// The load processes besides this one. They end when this is dropped.
-pub(super) struct Processes(Vec<(Child, Channel<ChildStdout, ChildStdin>)>);
+pub(super) struct Processes(Vec<(Option<Child>, Channel)>);
 
 /// Deals the members that this machine sends for to as many processes as the limit on open files calls for.
 pub(super) fn shares(args: &Args, venue: &Venue, mut members: Vec<MemberId>) -> Vec<Share> {
-    members.retain(|member| args.remote.sends_for(site_of(*member, venue.sites())));
+    members.retain(|member| venue.sender(args, site_of(*member, venue.sites())) == Sender::Clients);
     let needed = members.len().div_ceil(members_max(venue)).max(1);
     let of = args.load.load_processes.map_or(needed, |count| count.get() as usize);
     let share =
@@ -152,14 +181,59 @@ impl Processes {
                 behind_proxy: proxied
                     .map(|own| own.ids().map(|id| own.addresses(id).clients).collect()),
             };
-            let mut channel = Channel(output, input);
+            let mut channel = Channel::new(output, input);
             channel.send(&briefing).await?;
-            processes.0.push((child, channel));
+            processes.0.push((Some(child), channel));
         }
         Ok(processes)
     }
 
-    fn channels(&mut self) -> impl Iterator<Item = &mut Channel<ChildStdout, ChildStdin>> {
+    /// Deals the members that no client sends for to the injectors, if there are any. Returns once those have signed.
+    pub(super) async fn inject(
+        args: &Args,
+        venue: &Venue,
+        (first_client, tally): (u64, &Tally),
+        mut members: Vec<MemberId>,
+    ) -> Result<Self> {
+        let mut processes = Self(Vec::new());
+        let Some((one_site, cluster)) = venue.one_site.as_ref().zip(venue.cluster.as_ref()) else {
+            return Ok(processes);
+        };
+        members.retain(|member| site_of(*member, venue.sites()) != one_site.site);
+        let flags = std::env::args_os().skip(1).filter(|word| word != "--json");
+        let words =
+            Vec::from_iter(flags.chain(["--seed".into(), args.load.seed.to_string().into()]));
+        for (nth, id) in one_site.injectors.iter().enumerate() {
+            let socket =
+                UnixStream::connect(one_site::socket_path(cluster.marker_dir(*id))).await?;
+            let (input, output) = socket.into_split();
+            let mut channel = Channel::new(input, output);
+            let briefing = one_site::Briefing {
+                words: words.clone(),
+                members: members
+                    .iter()
+                    .skip(nth)
+                    .step_by(one_site.injectors.len())
+                    .copied()
+                    .collect(),
+                first_client,
+                end_us: tally.end_us(),
+                since: tally.since(),
+                dir: venue.dir.clone(),
+            };
+            channel.send(&briefing).await?;
+            processes.0.push((None, channel));
+        }
+        processes.connected().await.with_context(|| cluster.logs())?;
+        Ok(processes)
+    }
+
+    pub(super) fn and(mut self, others: Self) -> Self {
+        self.0.extend(others.0);
+        self
+    }
+
+    fn channels(&mut self) -> impl Iterator<Item = &mut Channel> {
         self.0.iter_mut().map(|(_, channel)| channel)
     }
 
@@ -173,10 +247,20 @@ impl Processes {
         try_join_all(self.channels().map(|it| it.send(&start))).await.map(drop)
     }
 
-    /// Passes on the tally's end and its `since`, and asks how each stands.
-    pub(super) async fn progress(&mut self, tally: &Tally) -> Result<Vec<Progress>> {
-        let ask = async |channel: &mut Channel<_, _>| {
-            channel.send(&Order::Report { end_us: tally.end_us(), since: tally.since() }).await?;
+    /// Passes on the tally's end, its `since` and the offers that were `refused`, and asks how each stands.
+    pub(super) async fn progress(
+        &mut self,
+        tally: &Tally,
+        refused: &[RowId],
+    ) -> Result<Vec<Progress>> {
+        let ask = async |channel: &mut Channel| {
+            channel
+                .send(&Order::Report {
+                    end_us: tally.end_us(),
+                    since: tally.since(),
+                    refused: refused.to_vec(),
+                })
+                .await?;
             channel.receive().await
         };
         try_join_all(self.channels().map(ask)).await
@@ -193,12 +277,12 @@ impl Processes {
             channel.send(&Order::Finish(through)).await?;
         }
         for channel in self.channels() {
-            let Results { counts, errors, late_us_max, cpu } = channel.receive().await?;
+            let Results { counts, errors, late_us_max } = channel.receive().await?;
             for (reason, count) in errors {
                 *tally.errors.lock().entry(reason).or_default() += count;
             }
             tally.late_us_max.fetch_max(late_us_max, Relaxed);
-            all.push((counts, cpu));
+            all.extend(counts);
         }
         Ok(all)
     }

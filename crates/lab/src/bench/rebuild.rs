@@ -71,6 +71,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let mut bench = args.bench.clone();
     ensure!(bench.remote.cluster_dir.is_none(), "rebuild needs a cluster of its own");
     ensure!(args.replica.index() < bench.cluster.replicas, "there is no replica {}", args.replica);
+    ensure!(!bench.one_site, "rebuild needs every voter, so it cannot take --one-site");
     bench.load.seconds += args.wipe_at;
     bench.cluster.prepare_network()?;
     let script = async |cluster: &Cluster, tally: &Tally| rebuild(args, cluster, tally).await;

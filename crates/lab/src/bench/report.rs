@@ -26,6 +26,9 @@ pub struct Report {
     pub(super) send_interval_ms_max: f64,
     pub(super) sites: Vec<SiteReport>,
     pub(super) real_clients: RealReport,
+    /// With `--one-site`: the other sites' operations. Long waits show that the ledger did not keep up with them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) presigned: Option<Waits>,
     pub(super) faults: Vec<FaultReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) heavy: Option<HeavyReport>,
@@ -189,6 +192,9 @@ impl Report {
                 f,
                 "closes   worst site's p99 {near:.1} ms around them, {otherwise:.1} otherwise"
             )?;
+        }
+        if let Some(Waits { offered, p50_ms, p99_ms, .. }) = self.presigned {
+            writeln!(f, "others   {offered} presigned, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms")?;
         }
         if let Some(heavy) = &self.heavy {
             let HeavyReport { members, waits: Waits { offered, max_ms, .. }, overloads, .. } =

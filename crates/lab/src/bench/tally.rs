@@ -15,7 +15,10 @@ use kestrel_types::Height;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::told::{Bundle, Told};
+use super::{
+    told::{Bundle, Told},
+    traffic::RowId,
+};
 
 const ERRORS_MAX: usize = 8;
 const SHEETS: usize = 32;
@@ -38,6 +41,8 @@ pub(super) struct Tally {
     pub(super) late_us_max: AtomicU64,
     /// Why rows ended with no answer, and how many for each reason.
     pub(super) errors: Mutex<BTreeMap<String, u64>>,
+    /// The offers that were not made, since the last [`Self::take_news`].
+    pub(super) refused: Mutex<Vec<RowId>>,
     /// What was told since the last [`Self::take_news`]. Each lane writes to one.
     sheets: [Mutex<Vec<Told>>; SHEETS],
     /// What the audit has yet to take.
@@ -49,6 +54,7 @@ pub(super) struct Tally {
 pub(super) struct News {
     pub(super) awaited: u64,
     pub(super) ended: u64,
+    pub(super) refused: Vec<RowId>,
     pub(super) bundles: Vec<Bundle>,
 }
 
@@ -111,7 +117,12 @@ impl Tally {
         let [ended, awaited] = [&self.ended, &self.awaited].map(|count| count.swap(0, SeqCst));
         let sheets = self.sheets.iter().map(|sheet| mem::take(&mut *sheet.lock()));
         let bundles = sheets.filter(|told| !told.is_empty()).map(|told| Bundle::new(&told));
-        News { awaited, ended, bundles: bundles.collect() }
+        News {
+            awaited,
+            ended,
+            refused: mem::take(&mut self.refused.lock()),
+            bundles: bundles.collect(),
+        }
     }
 
     pub(super) fn keep_for_audit(&self, bundles: Vec<Bundle>) {

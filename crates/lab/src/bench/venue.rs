@@ -12,7 +12,7 @@ use kestrel_types::{
 use kestrel_wan::Site;
 use tokio::time::timeout;
 
-use super::{args::Args, attack::Attack};
+use super::{args::Args, attack::Attack, judge::Sender, one_site::OneSite};
 use crate::cluster::{Cluster, Genesis, Spec, TIMEOUT, read_key};
 
 pub(super) struct Venue {
@@ -24,6 +24,7 @@ pub(super) struct Venue {
     site_profiles: Vec<Profile>,
     /// Whether their connections may pass through a proxy in this process.
     pub(super) has_proxy: bool,
+    pub(super) one_site: Option<OneSite>,
 }
 
 impl Venue {
@@ -33,6 +34,7 @@ impl Venue {
             let profile = Profile::load(dir.join("cluster.toml"))?;
             return Self::elsewhere(dir, vec![profile.clone(); profile.replicas.len()], false);
         }
+        let one_site = args.one_site.then(|| OneSite::of(&args.cluster)).transpose()?;
         let genesis = match args.genesis.clone() {
             Some(path) => Genesis::File(path),
             None => {
@@ -59,7 +61,10 @@ impl Venue {
         let replaced = ReplicaSet::from_iter(args.faults.iter().flat_map(|it| it.replaced()));
         cluster.plan_spares(replaced.iter())?;
         cluster.observer_cores = args.cluster.reader_cores.clone();
-        cluster.start_all()?;
+        match &one_site {
+            Some(one_site) => one_site.start(&cluster).await?,
+            None => cluster.start_all()?,
+        }
         cluster.ready().await?;
         for voter in replaced.iter() {
             cluster.add_observer(voter.index(), None).await?;
@@ -69,7 +74,7 @@ impl Venue {
         }
         let site_profiles = cluster.ids().map(|id| cluster.profile_at(id.index())).collect();
         let venue = Self::elsewhere(cluster.dir(), site_profiles, true)?;
-        Ok(Self { cluster: Some(Arc::new(cluster)), ..venue })
+        Ok(Self { cluster: Some(Arc::new(cluster)), one_site, ..venue })
     }
 
     /// The cluster of this directory, which this process does not run.
@@ -79,11 +84,20 @@ impl Venue {
         has_proxy: bool,
     ) -> Result<Self> {
         let profile = Profile::load(dir.join("cluster.toml"))?;
-        Ok(Self { cluster: None, dir, profile, site_profiles, has_proxy })
+        Ok(Self { cluster: None, dir, profile, site_profiles, has_proxy, one_site: None })
     }
 
     pub(super) fn sites(&self) -> usize {
         self.profile.replicas.len()
+    }
+
+    /// How this machine sends for the members of a site.
+    pub(super) fn sender(&self, args: &Args, site: Site) -> Sender {
+        match &self.one_site {
+            Some(one_site) if one_site.site != site => Sender::Injectors,
+            _ if args.remote.sends_for(site) => Sender::Clients,
+            _ => Sender::Nobody,
+        }
     }
 
     pub(super) fn profile_at(&self, site: Site) -> &Profile {
@@ -106,7 +120,8 @@ impl Venue {
         if let Some(cluster) = &self.cluster {
             let has_leader =
                 async { matches!(timeout(TIMEOUT / 4, cluster.leader()).await, Ok(Ok(_))) };
-            if 2 * cluster.running().len() < cluster.ids().len() || !has_leader.await {
+            let is_minority = 2 * cluster.running().len() < cluster.ids().len();
+            if self.one_site.is_none() && (is_minority || !has_leader.await) {
                 cluster.start_all()?;
             }
             return Ok(cluster.running());

@@ -2,8 +2,7 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Instant, SystemTime},
+    sync::Arc,
 };
 
 use anyhow::Result;
@@ -17,7 +16,7 @@ use crate::bench::{
 
 /// Obeys the benchmark that started this process, over standard input and output.
 pub(in crate::bench) async fn serve(args: &Args) -> Result<()> {
-    let mut parent = Channel(tokio::io::stdin(), tokio::io::stdout());
+    let mut parent = Channel::new(tokio::io::stdin(), tokio::io::stdout());
     let Briefing { share, first_client, end_us, since, dir, profiles, behind_proxy } =
         parent.receive().await?;
     let mut profiles =
@@ -30,16 +29,13 @@ pub(in crate::bench) async fn serve(args: &Args) -> Result<()> {
     let mut reading = Reading::open(args, &venue, &load).await?;
     parent.send(&()).await?;
 
-    let start = match parent.receive::<SystemTime>().await?.elapsed() {
-        Ok(since) => Instant::now() - since,
-        Err(early) => Instant::now() + early.duration(),
-    };
+    let start = parent.receive_start().await?;
     load.start(start);
     reading.start(args, &load, start)?;
     let cpu_before = OwnCpu::read();
     let through = loop {
         match parent.receive().await? {
-            Order::Report { end_us, since } => {
+            Order::Report { end_us, since, .. } => {
                 tally.end_at(end_us);
                 since.into_iter().for_each(|height| tally.raise_since(height));
                 parent.send(&Progress::of(&mut load)).await?;
@@ -48,13 +44,9 @@ pub(in crate::bench) async fn serve(args: &Args) -> Result<()> {
         }
     };
 
-    let results = Results {
-        cpu: cpu_before.used(),
-        counts: reading.finish(&load, through, args.load.time_limit).await,
-        errors: tally.errors.lock().clone(),
-        late_us_max: tally.late_us_max.load(Relaxed),
-    };
-    parent.send(&results).await
+    let cpu = cpu_before.used();
+    let counts = reading.finish(&load, through, args.load.time_limit).await;
+    parent.send(&Results::of(&tally, Some((counts, cpu)))).await
 }
 
 /// Starts a proxy, and sends each site's members through it to the other sites' `replicas`.
