@@ -56,6 +56,12 @@ impl Tcp {
         probe_after(&stream, PROBE_INTERVAL)?;
         Ok(Self { stream, answered: Some(answered) })
     }
+
+    /// For a connection on which the replica has answered.
+    pub(crate) fn into_std(self) -> io::Result<std::net::TcpStream> {
+        probe_after(&self.stream, OPEN_IDLE_MAX)?;
+        self.stream.into_std()
+    }
 }
 
 /// Dials each address as soon as the one before has failed or is late, and takes the first that answers. That is Happy

@@ -121,7 +121,7 @@ impl Gateway {
     }
 
     /// Likewise, for payment ids that were first sent after `since`.
-    pub(crate) fn submit_since(
+    pub fn submit_since(
         &self,
         batch: &Batch,
         since: Option<NamedSince>,

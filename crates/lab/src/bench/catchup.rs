@@ -7,7 +7,7 @@ use kestrel_types::{Height, ReplicaId};
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::{load::Tally, measure};
+use super::{measure, tally::Tally};
 use crate::cluster::Cluster;
 
 /// A replica has caught up once it serves and is final as far as the others were this long ago.
@@ -60,6 +60,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let mut bench = args.bench.clone();
     ensure!(bench.remote.cluster_dir.is_none(), "catchup needs a cluster of its own");
     ensure!(args.replica.index() < bench.cluster.replicas, "there is no replica {}", args.replica);
+    ensure!(!bench.one_site, "catchup needs every voter, so it cannot take --one-site");
     bench.load.seconds += Duration::from_secs(args.blocks / BLOCKS_PER_SECOND_MIN);
     bench.cluster.prepare_network()?;
     let script = async |cluster: &Cluster, tally: &Tally| fall_behind(args, cluster, tally).await;
@@ -72,8 +73,8 @@ pub fn run(args: &Args) -> Result<Report> {
         snapshots_installed: episode.snapshots_installed,
         catchup_s: ((end - start) / 1000) as f64 / 1e3,
         // The first second holds the failover of that site's members.
-        worst_site_p99_down_ms: findings.worst_site_p99_ms(start.min(1_000_000)..start, |_| true),
-        worst_site_p99_ms: findings.worst_site_p99_ms(start..end, |_| true),
+        worst_site_p99_down_ms: findings.worst_site_p99_ms(start.min(1_000_000)..start),
+        worst_site_p99_ms: findings.worst_site_p99_ms(start..end),
         wrong: bench.waits.wrong,
         bench,
     })
