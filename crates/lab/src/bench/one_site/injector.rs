@@ -16,8 +16,8 @@ use kestrel_client::{Completion, Decision, Error, Profile};
 use kestrel_replica::NamedSince;
 use kestrel_server::Gateway;
 use kestrel_types::{
-    Answer, Batch, ClusterId, Denial, Expiry, Height, MemberId, MemberKey, Operation, Outcome,
-    PAYMENT_LEAD_MAX, Refusal, TimelineId, codec,
+    Answer, Batch, ClusterId, Denial, Expiry, Height, MemberId, MemberKey, Operation,
+    PAYMENT_LEAD_MAX, TimelineId, codec,
 };
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -252,9 +252,7 @@ impl Injector {
             }
             let results =
                 match self.gateway.submit_since(&batch, NamedSince::new(since, None)).await {
-                    Ok(answers) => Vec::from_iter(
-                        tags.iter().zip(answers).map(|(tag, it)| last_word(*tag, it)),
-                    ),
+                    Ok(answers) => Vec::from_iter(answers.into_iter().map(last_word)),
                     Err(problem) if problem.code.is_retryable() => {
                         sleep(problem.retry_after.clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX)).await;
                         continue;
@@ -283,15 +281,11 @@ impl Injector {
 }
 
 /// `None` if the request must be sent again.
-fn last_word(tag: u64, answer: Answer) -> Option<Result<Decision, Error>> {
+fn last_word(answer: Answer) -> Option<Result<Decision, Error>> {
     match answer {
-        // Once any history is gone, an offer that has not been made is too old.
-        Answer::Final(Outcome::Refused(Refusal::UnknownOffer), _) | Answer::TooOld
-            if reaction_of(tag).is_some() =>
-        {
-            None
-        }
-        Answer::HistoryMissing
+        // An acceptance may overtake its offer.
+        Answer::NoOffer
+        | Answer::HistoryMissing
         | Answer::OverBound
         | Answer::Mistimed
         | Answer::Denied(Denial::Expired) => None,
