@@ -113,7 +113,7 @@ pub(crate) struct LedgerClock {
     gaining: ReplicaSet,
     peak: Peak,
     steps: Steps,
-    /// When the ledger was created, by one machine's clock. That can only withhold a first date, and never sets one.
+    /// When the ledger was created, by one machine's clock. That bounds its first date, and never sets it.
     pub(crate) created_at: Option<Timestamp>,
     hearsay: Hearsay,
     bounds: Bounds,
@@ -310,7 +310,10 @@ impl LedgerClock {
 
     fn now(&self, Clock { raw, .. }: Clock) -> Now {
         let date_max = self.walls.agreed(raw).map(|it| it.latest);
-        Now { raw, date_max, peak: self.peak.date_max(raw) }
+        // Clocks that agree on a date before the ledger's creation have been set back, and cannot judge its first one.
+        let created = self.created_at.map(since_epoch).filter(|it| date_max < Some(*it));
+        let first_date_max = created.map_or(Duration::ZERO, |it| it + DATE_JUMP_MAX);
+        Now { raw, date_max, peak: self.peak.date_max(raw), first_date_max }
     }
 
     pub(crate) fn on_executed(&mut self, state: TimeState) {

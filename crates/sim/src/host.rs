@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use kestrel_node::{ExecutionWork, Fatal, Work};
 use kestrel_replica::{Config, Event, ExecutionJob};
 use kestrel_store::SimDisk;
-use kestrel_types::{Executed, Incarnation, ReplicaId};
+use kestrel_types::{Executed, Incarnation, ReplicaId, Timestamp};
 
 use crate::{
     Mark,
@@ -18,7 +18,7 @@ use crate::{
     rng::{ms, us},
     trace::Summary,
     violation::{Checked, Promise},
-    world::{Happening, World},
+    world::{EPOCH, Happening, World},
 };
 
 const DAY_US: u64 = 86_400_000_000;
@@ -61,10 +61,11 @@ impl World {
         let genesis = || Ok(self.genesis_ledger());
         let booted = kestrel_node::boot(config, options, disk, boot_marker, genesis, clock);
         self.check_retention_at_start(replica)?;
-        let node = match booted {
+        let mut node = match booted {
             Ok(node) => node,
             Err(fatal) => return self.fail(replica, None, &fatal),
         };
+        node.replica.set_creation_date(Some(Timestamp(EPOCH.as_micros() as u64)));
         self.check_rules(replica, node.execution.final_state().header())?;
         let latencies = self.scenario.latencies_max.map(|limit| self.rng.up_to(limit));
         let disk_state = node.replica.status(clock).disk_state;

@@ -33,6 +33,8 @@ pub(super) struct Now {
     pub(super) date_max: Option<Duration>,
     /// The latest date that [clocks which have been set back](super::peak) can explain.
     pub(super) peak: Duration,
+    /// The latest first date that a new ledger may get whatever the clocks say, or else zero.
+    pub(super) first_date_max: Duration,
 }
 
 /// The most elapsed time that an honest leader gives a block.
@@ -89,7 +91,10 @@ impl Entry {
         let lead = |claimed: Duration, passed: Duration| {
             claimed.saturating_sub(passed + passed / LEAK_DIVISOR)
         };
-        let date_lead = self.date_lead.saturating_add(step).saturating_sub(passed);
+        let date_lead = match self.date.is_zero() && date <= now.first_date_max {
+            true => Duration::ZERO,
+            false => self.date_lead.saturating_add(step).saturating_sub(passed),
+        };
         Self {
             date_lead: date_lead.min(date.saturating_sub(date_max)),
             elapsed_lead: lead(self.elapsed_lead.saturating_add(elapsed), passed),

@@ -393,6 +393,23 @@ fn votes_that_wrong_clocks_have_withheld_are_given_once_the_clocks_are_right() {
     }
 }
 
+/// The clocks were set back before the first block arrived. Only those that say less than the creation are overruled.
+#[test]
+fn clocks_that_are_set_back_before_the_creation_refuse_no_plausible_first_date() {
+    for (error_hours, ahead_hours, gets_votes) in
+        [(-2, 0, true), (-9000, 22, true), (-2, 24, false), (0, 1, false)]
+    {
+        let mut cluster = Cluster::with_errors(&[error_hours * HOUR_MS; 3]);
+        let date = timestamp(cluster.now + Duration::from_hours(ahead_hours));
+        let block = Block { id: cluster.stamp.block, bytes: Block::pack(date, &[0; 32], &[]) };
+        let created_at = timestamp(cluster.now - Duration::from_hours(1));
+        let (clock, voter) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+        voter.created_at = Some(created_at);
+        voter.follow_blocks((&Header::default(), block.id), [&block].into_iter(), clock);
+        assert_eq!(voter.may_vote(clock), gets_votes, "{error_hours}, {ahead_hours}");
+    }
+}
+
 #[test]
 fn a_leader_that_caught_up_while_the_date_was_ahead_counts_all_its_time() {
     let mut cluster = Cluster::with_errors(&[0; 3]);
