@@ -22,6 +22,8 @@ use crate::{
 };
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
+/// The one whose backup it is restored from, in some runs.
+const RESTORED_CLUSTER: ClusterId = ClusterId(Digest([6; 32]));
 
 fn tight_limits() -> Limits {
     let member = MemberLimits { ranges_max: 4, holds_max: 2, ..MemberLimits::default() };
@@ -192,7 +194,7 @@ impl Scenario {
         };
         let signing_keys = (0..=MEMBERS).map(MemberId).map(crate::signed::signing_key);
         let genesis = Genesis {
-            cluster: CLUSTER,
+            cluster: if self.restored { RESTORED_CLUSTER } else { CLUSTER },
             secret: [9; 32],
             time: Timestamp(0),
             limits: self.limits,
