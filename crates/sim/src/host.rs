@@ -191,6 +191,9 @@ impl World {
             self.run_again(replica, thread, again);
             return Ok(());
         }
+        if thread == WorkerThread::Replica {
+            self.note_excuses(replica, clock);
+        }
         let Machine { process, disk, failing_thread, .. } = &mut self.machines[replica.index()];
         let process = process.as_mut().expect("it is running");
         let (term, syncs_fail) = (process.term, *failing_thread == Some(thread));

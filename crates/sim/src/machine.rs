@@ -9,7 +9,7 @@ use kestrel_types::{Digest, DiskState, Executed, Header, Height, Incarnation, Re
 use crate::{
     event_queue::Moment,
     nemesis::Fault,
-    oracle::{Custody, Word},
+    oracle::{Custody, Excuses, Word},
     process::{Process, WorkerThread},
     raw_clock::RawClock,
     rng::Rng,
@@ -79,6 +79,7 @@ pub(crate) struct Machine {
     pub(crate) monotonic_start: Duration,
     pub(crate) wall: WallClock,
     pub(crate) raw: RawClock,
+    pub(crate) excuses: Excuses,
     /// The fault that its disks have been set up for, and what dies of it.
     pub(crate) failing: Option<(Fault, Death)>,
     /// The one worker whose syncs fail.
@@ -240,6 +241,7 @@ impl Machine {
         self.taint.orphans_term = self.process.as_ref().and_then(|process| process.led);
         (self.boot_marker, self.boot) = (past.boot_marker, past.boot);
         (self.monotonic_start, self.raw) = (past.monotonic_start, past.raw);
+        self.excuses = past.excuses;
         self.raw.pause(lost.start, lost.end);
         self.process
             .iter_mut()

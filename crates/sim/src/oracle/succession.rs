@@ -13,11 +13,14 @@ use crate::{
     world::World,
 };
 
+/// What a leader counts of a time in which it was not in touch with a majority, if the dates do not show it.
+const UNSEEN_MAX: Duration = Duration::from_secs(10);
+
 /// What a process has appended to its log.
 #[derive(Default)]
 pub(crate) struct Appended {
     end: Height,
-    /// The term of the last block with times, when that block came, and what the machine had lost in pauses by then.
+    /// The term of the last block with times, when that block came, and what the replica need not have counted by then.
     stamp: Option<(Term, Moment, Duration)>,
 }
 
@@ -25,7 +28,7 @@ impl World {
     /// The replica appends a block to its log.
     pub(super) fn check_succession(&mut self, replica: ReplicaId, block: &Block) -> Checked {
         let (now, clock, id) = (self.now(), &self.machine(replica).raw, block.id);
-        let (lost, gains) = (clock.lost(now), clock.gain.is_some());
+        let (lost, gains) = (self.uncounted(replica), clock.gain.is_some());
         let process = self.process(replica);
         let Appended { end, stamp } = &mut process.appended;
         if std::mem::replace(end, id.height).next() != id.height {
@@ -38,8 +41,13 @@ impl World {
         if term == id.term || process.led != Some(id.term) || gains {
             return Ok(());
         }
-        let age = self.lifetimes.cut_at(id).saturating_sub(came + (lost - lost_before));
+        let age = self.lifetimes.cut_at(id).saturating_sub(came + lost.saturating_sub(lost_before));
         let counted = us(times.elapsed_us);
+        // While the date is ahead of a majority's clocks, voters can account for no more than this.
+        let is_behind = |id: &ReplicaId| self.machine(*id).wall.read(self.true_time()) < times.time;
+        let is_ahead = self.voters().iter().filter(is_behind).count() >= self.voters().quorum();
+        let was_set_back = self.machines.iter().any(|it| it.wall.was_ever_wrong());
+        let age = if is_ahead && was_set_back { age.min(UNSEEN_MAX) } else { age };
         ensure!(
             counted + drift_in(age) + ROUNDING >= age,
             OnTime,
