@@ -404,7 +404,7 @@ impl LedgerClock {
     }
 
     /// The earliest that the true date can be. A new ledger has no date to protect, so agreement is enough
-    /// within a week of its creation.
+    /// within a day of its creation.
     fn date_min(&self, clock: Clock) -> Option<Timestamp> {
         let fits = |date| self.created_at.is_none_or(|it| is_plausible_date(timestamp(date), it));
         let agreed = || self.walls.agreed(clock.raw).filter(|it| fits(it.earliest));

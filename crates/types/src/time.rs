@@ -10,13 +10,9 @@ use crate::Timestamp;
 /// either side of the date that it names.
 pub const DATE_JUMP_MAX: Duration = Duration::from_hours(24);
 
-/// For this long after a ledger's last block, a restore or a migration confirms the date by its own clock. A new
-/// ledger takes its first date from the clocks for as long after its creation. Beyond that, only the operator can.
-const CLOCKS_TRUSTED_FOR: Duration = Duration::from_hours(7 * 24);
-
 /// Whether a clock that says `now` is believed without the operator, if the last date on record is `last`.
 pub fn is_plausible_date(now: Timestamp, last: Timestamp) -> bool {
-    Duration::from_micros(now.0.saturating_sub(last.0)) <= CLOCKS_TRUSTED_FOR
+    Duration::from_micros(now.0.saturating_sub(last.0)) <= DATE_JUMP_MAX
 }
 
 /// What a replica needs to know of the ledger's state to time the next block.

@@ -27,7 +27,7 @@ use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
     Epoch, FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey,
     Operation, Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term,
-    Ticket, TimelineId, Timestamp, Warrant, codec, is_plausible_date, quorum,
+    Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -46,11 +46,8 @@ use crate::{
     warrant::WarrantOptions,
 };
 
-/// A backup of the last hour leaves nearly a day in which the new cluster needs no confirmed date.
-const FRESH_BACKUP_AGE_US_MAX: u64 = 3_600_000_000;
-/// A jump of the date cannot be undone, so this machine's clock must not confirm a long one.
-const CONFIRM_DATE: &str = "\n\nThe backup is over a week old, so payments wait until you run \
-    `kestrel date confirm YYYY-MM-DD` with today's date.";
+const CONFIRM_DATE: &str = "\n\nIf the new cluster starts over a day after the backup's last block, payments wait \
+    until you run `kestrel date confirm YYYY-MM-DD` with today's date.";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -204,9 +201,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          and retirement. {ASK_MEMBERS} Then let the members in, with `kestrel open --dir {dir}`."
     );
     text += &survey.describe();
-    let last = ledger.final_header().time;
-    let advice = if last.0 == 0 || is_plausible_date(now(), last) { "" } else { CONFIRM_DATE };
-    text += advice;
+    text += CONFIRM_DATE;
     report_lost(&revived, &mut summary, &mut text);
     show(json, &summary, text)
 }
@@ -485,9 +480,6 @@ fn floor_of(ledger: &Ledger) -> Height {
 /// Executes a block that gives the operator a new key, and revokes its others. Since the backup, any of
 /// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
 /// The approvers stay, so whoever restores cannot issue money alone. The block also sets the floor to `first`, if that is given.
-///
-/// Unless the backup is fresh or over a week old, the block also confirms this machine's date. The new cluster can
-/// then jump to it at once, if its own clocks agree.
 fn replace_operator_keys(
     ledger: &mut Ledger,
     first: Option<Header>,
@@ -515,11 +507,7 @@ fn replace_operator_keys(
     let add = |it: &MemberKey| Admin::adding(it.identity, it.credential(Role::Full));
     let add = [(*signer.context("the operator has no key")?, add(&new)), (id, add(&archiver))];
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
-    let date = now();
-    let is_fresh = date.0.saturating_sub(parent.time.0) <= FRESH_BACKUP_AGE_US_MAX;
-    let confirms = !is_fresh && is_plausible_date(date, parent.time);
-    let confirm = confirms.then_some((id, Admin::ConfirmDate { date }));
-    let commands = add.into_iter().chain(revoke).chain(raise).chain(confirm);
+    let commands = add.into_iter().chain(revoke).chain(raise);
     let batches = commands.zip(first_seq..).map(|((key, admin), seq)| {
         let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
         Batch { client, key, timeline, requests: vec![request], annex: Default::default() }

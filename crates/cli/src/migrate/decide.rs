@@ -6,9 +6,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_format1::files::{Freshness, HistoryExtent};
-use kestrel_types::{
-    BlockId, ClusterKeys, Generations, Height, ReplicaId, Term, Timeline, Timestamp, quorum,
-};
+use kestrel_types::{BlockId, ClusterKeys, Generations, Height, ReplicaId, Term, Timeline, quorum};
 use serde::{Deserialize, Serialize};
 
 use super::{LET_IT_SETTLE, survey::Survey};
@@ -30,8 +28,6 @@ pub(super) struct Decision {
     pub(super) generations: Generations,
     /// The first height that is retained, or zero for all.
     pub(super) floor: Height,
-    /// The median of the machines' clocks.
-    pub(super) date: Timestamp,
 }
 
 pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision> {
@@ -67,8 +63,6 @@ pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision>
     }
     let terms = surveys.iter().flat_map(|it| [it.term, it.end.unwrap_or_default().term]);
     let terms = terms.filter(|term| term.timeline() == timeline.first_term);
-    let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.clock));
-    clocks.sort_unstable();
     // Only a cluster that has never run still adopts the history that a restore gave it.
     let histories = surveys
         .iter()
@@ -88,7 +82,6 @@ pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision>
         counted: sound.iter().map(|it| it.replica).collect(),
         term: terms.fold(timeline.first_term, Ord::max).next(),
         floor,
-        date: clocks[(clocks.len() - 1) / 2],
         timeline,
         generations,
     })
@@ -171,7 +164,6 @@ mod tests {
                 last_final: None,
                 history: HistoryExtent::default(),
                 restored_history: None,
-                clock: Timestamp(replica.into()),
             }
         };
         words.split(' ').zip(0..).map(survey).collect()

@@ -18,7 +18,7 @@ use kestrel_store::{
     Disk, RealDisk,
     history::{SegmentFiles, StoredBlock},
 };
-use kestrel_types::{BlockId, Digest, Header, KeyId, codec, is_plausible_date};
+use kestrel_types::{BlockId, Digest, Header, KeyId, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -63,12 +63,8 @@ impl Plan {
             );
         }
         let last_old_block = old.header().id();
-        let date = Some(decision.date).filter(|it| is_plausible_date(*it, old.header().time));
-        let migration = Migration {
-            term: decision.term,
-            floor: decision.floor,
-            confirmed_date: date.unwrap_or_default(),
-        };
+        let migration =
+            Migration { term: decision.term, floor: decision.floor, confirmed_date: Timestamp(0) };
         let options = Options { threads: rayon::current_num_threads().min(8) };
         let (mut ledger, block) = old.migrate(migration, options)?;
         blocks.push(StoredBlock::new(&block));

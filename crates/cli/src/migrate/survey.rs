@@ -1,6 +1,6 @@
 //! Reads what one stopped replica of release 0.1.0 holds.
 
-use std::{fs, path::Path, time::UNIX_EPOCH};
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_archive::progress;
@@ -12,7 +12,6 @@ use kestrel_server::{StoppedReplica, restored_history_dir};
 use kestrel_store::RealDisk;
 use kestrel_types::{
     BlockId, Claim, ClusterId, FinalBlock, Generations, Header, ReplicaId, Term, Timeline,
-    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +34,6 @@ pub(super) struct Survey {
     pub(super) history: HistoryExtent,
     /// The history that a restore gave it, if no start has moved that into its data directory yet.
     pub(super) restored_history: Option<HistoryExtent>,
-    /// The date by its machine's clock.
-    pub(super) clock: Timestamp,
 }
 
 impl Survey {
@@ -136,7 +133,6 @@ impl<'a> OldReplica<'a> {
             last_final: finals.filter(was_led).max_by_key(|id| id.height),
             history,
             restored_history: restored.map(with_data).transpose()?,
-            clock: Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64),
         };
         Ok(Self { files, survey, genesis, log })
     }

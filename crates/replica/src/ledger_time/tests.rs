@@ -131,8 +131,8 @@ fn blackouts_of_under_a_day_do_not_add_up() {
 }
 
 #[test]
-fn a_first_date_over_a_week_after_the_creation_needs_a_confirmation() {
-    for (age_hours, is_known) in [(-9000, true), (167, true), (169, false)] {
+fn a_first_date_over_a_day_after_the_creation_needs_a_confirmation() {
+    for (age_hours, is_known) in [(-9000, true), (23, true), (25, false)] {
         let mut cluster = Cluster::with_errors(&[YEAR_MS, 0, -YEAR_MS]);
         let created = micros(cluster.now).strict_add_signed(-age_hours * HOUR_MS * 1000);
         cluster.clocks.iter_mut().flatten().for_each(|it| it.created_at = Some(Timestamp(created)));

@@ -15,7 +15,7 @@ use crate::{
 const HEARTBEAT_SPEEDUP_MAX: u32 = 4;
 
 impl Replica {
-    /// Says when the ledger was created, if that is known. A first date that is over a week later needs a confirmation.
+    /// Says when the ledger was created, if that is known. A first date that is over a day later needs a confirmation.
     pub fn set_creation_date(&mut self, date: Option<Timestamp>) {
         self.ledger_clock.created_at = date;
     }

@@ -1,4 +1,4 @@
-//! The date at which a new ledger was created. Its first block may be at most a week later without a confirmation.
+//! The date at which a new ledger was created. Its first block may be at most a day later without a confirmation.
 
 use std::{fs, io, path::Path, time::UNIX_EPOCH};
 
