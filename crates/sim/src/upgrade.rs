@@ -165,12 +165,12 @@ impl World {
         Ok(())
     }
 
-    /// Only a final activation may stop a replica. Raft's commit can come before the certificate, so
+    /// Only a final change of the rules may stop a replica. Raft's commit can come before the certificate, so
     /// a stop is judged once the block at its height is certified.
     pub(crate) fn check_stops(&self) -> Checked {
         for (replica, height) in &self.upgrade.stops {
             let is_active =
-                self.chain.header(*height).is_none_or(|it| it.next_rules == self.upgrade.activates);
+                self.chain.header(*height).is_none_or(|it| it.next_rules > self.upgrade.first);
             ensure!(
                 is_active,
                 KeepsRunning,
