@@ -1,6 +1,6 @@
 # A peer whose clock stood still makes a leader forget its own pause
 
-**Status:** open.
+**Status:** stated limit. The guarantees list it, and the oracle [excuses it](../../decisions/dates-and-lone-clocks.md).
 
 ## How it showed
 

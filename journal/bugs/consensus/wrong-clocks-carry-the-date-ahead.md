@@ -1,6 +1,6 @@
 # K35: Wrong clocks carried the date ahead with no confirmation
 
-**Status:** partly fixed. Clocks that are wrong by up to a week still pass at a restore, a migration or a first start.
+**Status:** fixed. A restore or a migration [confirms no date](../../decisions/dates-and-lone-clocks.md), and a first start gets a day.
 
 ## How it showed
 
