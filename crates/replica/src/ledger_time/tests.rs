@@ -131,8 +131,8 @@ fn blackouts_of_under_a_day_do_not_add_up() {
 }
 
 #[test]
-fn a_first_date_over_a_week_after_the_creation_needs_a_confirmation() {
-    for (age_hours, is_known) in [(-9000, true), (167, true), (169, false)] {
+fn a_first_date_over_a_day_after_the_creation_needs_a_confirmation() {
+    for (age_hours, is_known) in [(-9000, true), (23, true), (25, false)] {
         let mut cluster = Cluster::with_errors(&[YEAR_MS, 0, -YEAR_MS]);
         let created = micros(cluster.now).strict_add_signed(-age_hours * HOUR_MS * 1000);
         cluster.clocks.iter_mut().flatten().for_each(|it| it.created_at = Some(Timestamp(created)));
@@ -390,6 +390,23 @@ fn votes_that_wrong_clocks_have_withheld_are_given_once_the_clocks_are_right() {
         cluster.errors_ms.fill(0);
         cluster.run(1);
         assert_eq!(may_vote(&mut cluster), gets_votes, "{ahead:?}");
+    }
+}
+
+/// The clocks were set back before the first block arrived. Only those that say less than the creation are overruled.
+#[test]
+fn clocks_that_are_set_back_before_the_creation_refuse_no_plausible_first_date() {
+    for (error_hours, ahead_hours, gets_votes) in
+        [(-2, 0, true), (-9000, 22, true), (-2, 24, false), (0, 1, false)]
+    {
+        let mut cluster = Cluster::with_errors(&[error_hours * HOUR_MS; 3]);
+        let date = timestamp(cluster.now + Duration::from_hours(ahead_hours));
+        let block = Block { id: cluster.stamp.block, bytes: Block::pack(date, &[0; 32], &[]) };
+        let created_at = timestamp(cluster.now - Duration::from_hours(1));
+        let (clock, voter) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+        voter.created_at = Some(created_at);
+        voter.follow_blocks((&Header::default(), block.id), [&block].into_iter(), clock);
+        assert_eq!(voter.may_vote(clock), gets_votes, "{error_hours}, {ahead_hours}");
     }
 }
 
