@@ -168,17 +168,19 @@ impl Replica {
         let (chain, cx) = (self.log.chain(), &mut self.shell.context());
         // Reads find only what is archived, which may be far less than is final.
         observer.review(self.gateway.archived());
-        let should_pull =
-            match self.epochs.closing(self.log.epoch()).map(|it| it.handover.header.id()) {
-                // A lost disk may hold the last copies of blocks, until some peer is known to have them all.
-                Some(closing) => {
-                    let is_supplied =
-                        cx.peers.live(cx.now).any(|(_, it)| it.final_height >= closing.height);
-                    !chain.contains(closing)
-                        && (is_supplied || self.disks.disk_state() != DiskState::Stale)
-                }
-                None => observer::should_pull(chain, self.certifier.certified().height, cx),
-            };
+        let should_pull = match self.epochs.closing(self.log.epoch()).map(|it| &it.handover.header)
+        {
+            // A lost disk may hold the last copies of blocks, until some peer is known to have them all.
+            Some(closing) => {
+                let is_supplied =
+                    cx.peers.live(cx.now).any(|(_, it)| it.final_height >= closing.height);
+                // Its own block of that id may be a rival, which only a peer's bytes can show.
+                let may_be_rival = chain.header(closing.height).is_some_and(|it| it != closing);
+                (!chain.contains(closing.id()) || may_be_rival)
+                    && (is_supplied || self.disks.disk_state() != DiskState::Stale)
+            }
+            None => observer::should_pull(chain, self.certifier.certified().height, cx),
+        };
         if self.log.writer.is_timeline_synced() && should_pull {
             catch_up.advance(false, &self.log, cx);
         }

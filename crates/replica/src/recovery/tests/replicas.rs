@@ -21,6 +21,31 @@ impl Verifier for Credulous {
     }
 }
 
+/// The same voters in each epoch that these handovers begin.
+struct Renewed(Credulous, Vec<Handover>);
+
+impl Verifier for Renewed {
+    fn voters(&self) -> ReplicaSet {
+        self.0.voters()
+    }
+
+    fn epoch(&self) -> Epoch {
+        Epoch(self.1.len() as u64)
+    }
+
+    fn span(&self, epoch: Epoch) -> Option<EpochSpan> {
+        self.0.span(Epoch::FIRST).filter(|_| epoch <= self.epoch())
+    }
+
+    fn handovers(&self) -> &[Handover] {
+        &self.1
+    }
+
+    fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {
+        true
+    }
+}
+
 fn config(replicas: usize, id: u8, incarnation: Incarnation) -> Config {
     Config {
         id: ReplicaId(id),
@@ -67,7 +92,10 @@ impl Machine {
         let (unsynced, headers) = (VecDeque::new(), vec![disk.final_header]);
         let synced =
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
-        let replica = Replica::new(config(replicas, id, incarnation), disk, Clock::default());
+        let handovers = disk.epochs.transitions.iter().map(|it| it.handover.clone()).collect();
+        let verifier = Arc::new(Renewed(Credulous(replicas), handovers));
+        let config = Config { verifier, ..config(replicas, id, incarnation) };
+        let replica = Replica::new(config, disk, Clock::default());
         let (sync_time, history, halt, alter) = Default::default();
         Self {
             replica,
@@ -170,7 +198,11 @@ impl Machine {
     /// A peer takes each of these for a promise, or answers it with blocks that go into the history.
     fn assert_synced(&self, Envelope { route, message, .. }: &Envelope) {
         let is_synced = match message {
-            Message::Heartbeat(it) => self.synced.contains(&Record::Generations(it.generations)),
+            Message::Heartbeat(it) => self.synced.iter().any(|record| match record {
+                Record::Generations(stored) => *stored == it.generations,
+                Record::Epoch(entry) => Generations::all(entry.generation) == it.generations,
+                _ => false,
+            }),
             Message::RecoveryRound(RecoveryRound::Raised { term, .. }) => {
                 self.synced.iter().any(|it| matches!(it, Record::HardState(it) if it.term >= *term))
             }

@@ -546,6 +546,41 @@ fn a_leader_that_starts_with_rivals_of_final_blocks_does_not_diverge() {
     assert_eq!(cluster.evidence(0), Some(Restored::Block(Height(2))));
 }
 
+/// The second block has closed the epoch, and all start with its handover.
+#[test]
+fn a_leader_that_starts_with_a_rival_of_a_closing_block_finds_that_out() {
+    let mut past = blackout(0, &cut_by(0, 0, 2));
+    past.run(ALL, 5 * SECOND);
+    let header = past.machines[3].history[1].executed.header;
+    let signature = |id| (ReplicaId(id), Signature::from_bytes(&[0; 64]));
+    let certificate =
+        Certificate { claim: Claim::of(&header), signatures: (0..4).map(signature).collect() };
+    let key = SigningKey::from_bytes(&[0; 32]).verifying_key();
+    let roster = Roster { epoch: Epoch(1), ..Roster::founding([key; 7]) };
+    let (balances, remainder) = Default::default();
+    let handover = Handover { header, certificate, roster, balances, remainder };
+
+    for has_rival in [false, true] {
+        let start = |id: u8| {
+            let mut disk = disk(DiskState::Unknown);
+            disk.hard_state.term = Term(1);
+            disk.blocks = cut_by(0, u8::from(has_rival && id == 0), 2);
+            disk.epochs.transitions.push(handover.clone().into());
+            let mut machine = Machine::one_of(7, id, Incarnation(u64::from(id) + 1), disk);
+            // The headers of these machines do not cover the bytes of a block.
+            let time = BlockTime { time: Timestamp(1), ..BlockTime::default() };
+            let alter = move |it: &mut Block| it.bytes = Block::pack(time, &[0; 32], &[]);
+            machine.alter = (has_rival && id == 0).then(|| Box::new(alter) as _);
+            machine
+        };
+        let machines = (0..7).map(start).collect();
+        let mut cluster = Cluster { machines, clocks: Default::default(), delay: Duration::ZERO };
+        cluster.run(ALL, 5 * SECOND);
+        assert_eq!(cluster.evidence(0), has_rival.then_some(Restored::Block(Height(2))));
+        assert_eq!(cluster.serve(ALL), !has_rival, "a recovery round needs them all");
+    }
+}
+
 #[test]
 fn within_a_bare_majority_those_that_one_clock_accuses_wait_for_a_fifth_replica() {
     for has_jumped in [true, false] {
