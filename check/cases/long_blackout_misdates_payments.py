@@ -2,7 +2,7 @@
 """All replicas are down for three days. Then the operator follows the runbook, and later restores a backup of that age.
 
 Promised (docs/guarantees.md): payments get a retryable error until the operator confirms the date, and are then dated
-today. The blackout ages no hold. A restore confirms the date by itself.
+today. The blackout ages no hold. The restored cluster waits for a confirmation too.
 """
 
 import functools
@@ -62,7 +62,14 @@ restore = cluster.giving_up(f"restore {cluster.home}/backup --dir {new} --replic
 code, said = cluster.cli(*restore.split())
 assert code == 0, said
 cluster.dir = new
-cluster.found(is_restored=True)
+cluster.start(*ALL)
+for command in "bootstrap", "open":
+    code, said = cluster.cli(command, "--dir", new)
+    assert code == 0, said
+cluster.await_leader()
+assert not cluster.ready(0, seconds=1)
+code, said = cluster.cli("date", "confirm", day(0))
+assert code == 0 and cluster.ready(*ALL), said
 ages_s.append(age_s(cluster.pay(0, 1, 777)))
 
 is_wrong = max(map(abs, ages_s)) > 60 or not DAY - 600 < left_s <= DAY
