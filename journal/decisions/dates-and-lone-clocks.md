@@ -2,12 +2,11 @@
 
 **Status:** current.
 
-**Summary:** No command confirms a date by its own clock. A replica with fewer than two peers holds its monotonic clock against its wall clock. Clocks that say a date before the ledger's creation cannot refuse its first block.
+**Summary:** No command confirms a date by its own clock. Clocks that say a date before the ledger's creation cannot refuse its first block.
 
 | Problem | Change | Cost |
 |---|---|---|
 | `restore` and `migrate` confirmed their machine's date, if it was within a week, and a first start got a week too. One wrong clock carried the date ahead for good. | They confirm none, and a first start gets a day. | A longer gap takes `kestrel date confirm`. |
-| A fast monotonic clock with no peers to outvote it ended holds early by all that it gained. | With fewer than two peers in touch, a gain of over half a second on the wall clock is taken off. | A wall clock that is set back looks the same, and makes holds late. |
 | Clocks that were set back before a new ledger's first block reached a majority refused it for ever. That was behind both listed failures among the 20,000 seeds. | Clocks that agree on a date before the creation do not judge a first date within a day of it. | Clocks that were ahead at the first block, and are then corrected, can still stall it. |
 
 ## What cannot be ended
@@ -17,4 +16,4 @@ Letting the wall clocks overrule a paused witness had been tried, and mended nei
 
 ## What was left out
 
-The same work rewrote the rule for restored machines and the paused leader's wait. Those are in [`experiments/doubt`](../../experiments/doubt/README.md), which says what they still lack.
+The same work rewrote the rule for restored machines and the paused leader's wait, and made the wall clock the witness of a monotonic one that has too few peers. Those are in [`experiments/doubt`](../../experiments/doubt/README.md), which says what they still lack.

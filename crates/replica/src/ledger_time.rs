@@ -17,7 +17,6 @@
 //! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets the
 //! date, and leaves the gap out of the elapsed time. Where the peers have restarted, the wall clocks may confirm it.
 //! A clock that gains bit by bit shows in its [pace]. Nobody then takes its word, and it does not lead.
-//! That takes two peers. With fewer, the machine's [own wall clock](own_wall) is the witness.
 //!
 //! A stolen replica may lie in its blocks and in its reports. So while a majority of the clocks agree, voters
 //! [bound](bounds) each block's times by them, and no [peer's word](hearsay) counts for more than they allow.
@@ -26,7 +25,6 @@ mod age;
 mod bounds;
 mod gaps;
 mod hearsay;
-mod own_wall;
 mod pace;
 mod peak;
 mod steps;
@@ -46,7 +44,6 @@ use self::{
     bounds::{Bounds, Now, TOLERANCE},
     gaps::Gaps,
     hearsay::{EXCESS_MAX, Hearsay},
-    own_wall::OwnWall,
     pace::{Deviation, Pace},
     peak::Peak,
     steps::Steps,
@@ -108,7 +105,6 @@ pub(crate) struct LedgerClock {
     walls: WallClocks,
     gaps: Gaps,
     pace: Pace,
-    own_wall: OwnWall,
     /// The peers whose raw clocks had gained when they last reported.
     gaining: ReplicaSet,
     peak: Peak,
@@ -142,7 +138,6 @@ impl LedgerClock {
             walls: WallClocks::new(voters),
             gaps: Gaps::new(voters.quorum(), clock.raw),
             pace: Pace::new(clock),
-            own_wall: OwnWall::new(clock),
             gaining: ReplicaSet::default(),
             peak: Peak::default(),
             steps: Steps::default(),
@@ -174,20 +169,9 @@ impl LedgerClock {
 
     /// Must come before any other use of this reading of the clock. While most machines are starved, gaps
     /// that are longer by `stretch` are usual, and are not doubted.
-    pub(crate) fn read(
-        &mut self,
-        clock: Clock,
-        stretch: Duration,
-        peers_in_touch: impl FnOnce() -> usize,
-    ) {
+    pub(crate) fn read(&mut self, clock: Clock, stretch: Duration) {
         self.gaps.read(clock.raw, stretch);
         self.pace.read(clock);
-        // The peers decide on a gap, however few they are.
-        if let Some(gain) =
-            self.own_wall.read(clock).filter(|_| !self.gaps.is_open() && peers_in_touch() < 2)
-        {
-            self.stamp_age.take_off(gain, clock.raw);
-        }
     }
 
     /// The peer has started again, and its machine may have too.

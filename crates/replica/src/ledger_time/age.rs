@@ -85,16 +85,6 @@ impl Age {
         *self = Self { debt, ..Self::new(now) };
     }
 
-    /// Takes a gain off the count. What earlier blocks may have had of it comes off the next ones.
-    pub(super) fn take_off(&mut self, gain: Duration, now: Duration) {
-        let own = self.own.at(now);
-        if self.has_cut {
-            self.debt = (self.debt + gain.saturating_sub(own)).min(DEBT_MAX).max(self.debt);
-        }
-        let less = |count: Duration| LowerBound { value: count.saturating_sub(gain), as_of: now };
-        (self.own, self.best, self.doubted) = (less(own), less(self.best.at(now)), None);
-    }
-
     /// Leaves out the time between these readings. Wall clocks may yet confirm it, unless it `is_refuted`.
     pub(super) fn leave_out(&mut self, readings: &Range<Duration>, is_refuted: bool) {
         let doubted = self.doubted.or(self.agreed.map(|agreed| Doubted { age: self.best, agreed }));
