@@ -68,7 +68,7 @@ for command in "bootstrap", "open":
     assert code == 0, said
 cluster.await_leader()
 assert not cluster.ready(0, seconds=1)
-code, said = cluster.cli("date", "confirm", day(0))
+code, said = cluster.cli("date", "confirm", day(0), "--key", new / "keys/operator.key")
 assert code == 0 and cluster.ready(*ALL), said
 ages_s.append(age_s(cluster.pay(0, 1, 777)))
 
