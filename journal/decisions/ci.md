@@ -66,3 +66,28 @@ The steps for packages and generated clients have since added about 750 s of CPU
 
 Processor time binds. At `61f4444f` the scenarios' twenty seeds took 13,400 s of it and the overloads 6,200, and 25 minutes of 32 cores are 48,000 s.
 We profiled 100 fault seeds again, in search of a cheaper simulator, and found nothing large. BLAKE3 takes 9%, allocation 9% and copying 5%, and no other function takes 3%. We dropped no seed.
+
+## Release 0.4.0
+
+The targets became 22 minutes for `.ci/run`, 15 for a gate without the three sweeps, and half the time of a cold release build.
+
+| Change | What it gains |
+|---|---|
+| The server is three crates, and those in which no payment settles have 16 code generation units | The release step took 277 s beside the test build and other work, where it had taken 407. |
+| Old releases are built without LTO | Not timed. They are cached after the first run. |
+| Cases about retention fill a table of 1,024 ids, and no longer wait 70 s for it to forget | With the slowest first, 694 cases took 399 s on a crowded machine. |
+| Each scenario and seed is a job | It can fill more than 20 cores. Not timed by itself. |
+| Each case states its own verdict | No file that every change edits. |
+
+**Both times are still missed.** The simulator needs about 30,000 s of CPU time and the rest about 14,000, which is 23 minutes of 32 cores. The steps with limits in real time reserve about 32,000 core-seconds, which is 16 minutes after the builds.
+The outside checks use under two of their eight cores, so the gate could gain most there. That was not tried, since starved cores are behind every test that fails now and then.
+
+We tried a better compiled simulator. These are CPU seconds, in two rounds on a busy machine:
+
+| Profile | Five overloads | 200 fault seeds |
+|---|---|---|
+| The tests' | 41.8, 51.8 | 75.7, 90.1 |
+| Release, with thin LTO | 40.4, 50.8 | 70.1, 80.3 |
+| Fat LTO, for this processor | 37.1, 47.8 | 69.2, 75.7 |
+
+The best saves a tenth, and its own build costs 900 s of CPU time and over five minutes, during which no seed runs. It was not taken.

@@ -76,3 +76,10 @@ now 100 µs up to 100,000/s and 1 ms at a million, so at 150,000/s it saves less
 - **Shorter answers on the wire.** All varint coding, requests included, was about 4% of the generator's samples at 600,000/s.
 - **One wake-up for a block's answers** needed no code. Tokio's multi-threaded runtime, even with one worker, makes a system call
   only if that worker is asleep.
+
+## A crate of its own
+
+The edge shared a crate of 21,000 lines with the replica's threads, and reached them through 38 methods that read the dispatcher's fields. It is now `kestrel-edge`, above `kestrel-net`, and can import nothing of the threads, the settings or the peers.
+It sees the replica as three traits with 16 methods: to submit, to read and to follow. What both sides share, such as admission control and the meters, is handed to it once.
+
+The traits are dynamic, so that the edge compiles once and by itself. That costs an allocation for each barrier and each inspection, and an indirect call for each batch. `Gateway` keeps its small helpers, so no caller changed.
