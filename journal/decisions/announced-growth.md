@@ -16,6 +16,21 @@ A minority of the new voters can be a majority of the old. If their disks go bac
 
 The question is the existing challenge, whose answer names the newest epoch that its sender knows. So no message was added. Candidates are not listed at seven voters, and a single one is not asked, since neither can make a growth.
 
+## The options
+
+Only the first of each pair was built. The others were argued.
+
+| Chosen | Rather than | Because |
+|---|---|---|
+| Each voter asks the candidates of its own final roster before it answers. | The caller asks those of the best log. | An old disk may end in a later term without the announcement, as in Raft's figure 8. A withdrawal that is not final must not count either. |
+| The question is the existing challenge, whose answer names the epoch. | A new message. | The wire does not change. |
+| The certificate of a block that sets the roster is synced at once. | A start searches the log's tail. | The links to observers follow the final roster. |
+| A vouch only makes its own replica trusted. | A vouch waives the candidates. | A true vouch for a voter that slept through the growth would fork the ledger. |
+| `roster admit` announces, and `roster change` announces whoever is left. | Only `change` does. | With approvals every growth would take a third order. |
+
+A disk that is known to be stale waits for no candidate, since it may have missed a withdrawal.
+A restored ledger withdraws the old cluster's candidates, which would hold up its first roll call.
+
 ## The model
 
 [`experiments/epochs`](../../experiments/epochs/README.md) checked a growth from three to five, with two disks that go back: `rosters=ABC,ABCDE terms=2,1 blocks=1,1 faults=2 of=Revert`. With `late`, faults strike only once the new epoch has certified a block.
@@ -31,6 +46,12 @@ The question is the existing challenge, whose answer names the newest epoch that
 
 CI also demands a stale read for no announcement, which is release 0.3.0, for a mere majority of witnesses, for asking only by suspect voters, and for hearing one candidate.
 A check of progress under a blackout or a wiped disk did not end within 40 minutes. The growth from five to seven is checked only by the simulator and on real processes.
+
+[The results](../../experiments/epochs/RESULTS.md#the-announced-growth) list every run. A search for the shortest trace found nothing in three minutes and 6 GB, so they go depth first.
+
+## The simulator
+
+Amid its other faults, only 3 of 360 seeds of `epochs` set a growth back. One seed in ten now begins with a growth, and 16 were set back. Its machines have ids below 7, so they grow only after the first epoch.
 
 ## The cost
 

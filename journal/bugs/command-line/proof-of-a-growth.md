@@ -1,6 +1,6 @@
 # The proof of a growth had gaps
 
-**Status:** fixed.
+**Status:** fixed. Since 0.4.0 a growth is [announced first](../../decisions/announced-growth.md), so the proof and two of the three cases below are gone.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A finished growth is called unsafe after restarts
 
-**Status:** fixed.
+**Status:** fixed. Since 0.4.0 a growth is [announced first](../../decisions/announced-growth.md) and needs no proof, so `handovers-stored` is gone. An earlier growth is doubted while a voter that it released is down and not dropped.
 
 ## How it showed
 

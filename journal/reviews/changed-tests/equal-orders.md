@@ -10,3 +10,6 @@
 | `second_proposal_by_the_previous_release_takes_effect`, `previous_release_can_propose_a_setting_anew`, `previous_releases_order_that_ends_a_second_overdraft_is_refused`, `short_lived_order_that_ends_an_overdraft_is_refused`, `gap_below_its_proposal_stops_an_order` | Deleted. They ran the command of 0.2.0 against the search that is gone. |
 
 A reviewer who wrote none of this read the three changed cases, and found them as this page says. Each still has the change take effect in the end. The deleted ones were not read.
+
+A second reviewer read the five deleted ones, and agrees: each needed the command of 0.2.0. One thing that they checked is now a step of the upgrade, since two equal proposals by an earlier release both take effect.
+On real processes, a refused order could be proposed anew, a withdrawal ended both twins, and no twin of a schedule took effect twice or was called settled while its value was out of force.

@@ -178,7 +178,7 @@ async fn show(current: &Current) -> Result<ExitCode> {
     for (id, RosterEntry { role, key, client_address, .. }) in roster.replicas.iter() {
         let role = match role {
             ReplicaRole::Voter => "voter",
-            _ if current.is_released(id) => "released",
+            ReplicaRole::Observer if current.is_released(id) => "released",
             ReplicaRole::Observer => "observer",
             ReplicaRole::Candidate => "candidate",
         };
