@@ -14,5 +14,5 @@
 | `core_kit.run` | It ignores the note that a slow command adds after its JSON. |
 
 A reviewer who wrote none of this read the changed and the deleted cases, the unit test and the kit, but not the simulator's family. They are as this page says, and the last three rows were missing from it.
-The deletions were right, but took away the approved orders for a growth, and the remaining case's old disks all hold the announcement.
+The deletions were right, but took away two approved orders for a growth, and the remaining case's old disks all hold the announcement.
 `growth_by_order_announces_released_voters` and `growth_outlives_disks_from_before_its_announcement` now cover both. The first shows that `roster show` called a released candidate only `released`, which is fixed.
