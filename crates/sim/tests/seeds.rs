@@ -8,9 +8,6 @@ use kestrel_sim::{Mark, run_each, run_seed, run_seed_from_rules_2, run_seeds};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Only the seeds that begin under rules 2 reach these. A gap matters only once the table has forgotten an id.
-const RULES_2_MARKS: [Mark; 2] = [Mark::PaymentIdInAGap, Mark::OldRulesEnded];
-
 #[test]
 fn two_thousand_seeds_keep_every_promise() {
     let tally = run_seeds(0..2000, |_| {});
@@ -22,7 +19,7 @@ fn two_thousand_seeds_keep_every_promise() {
 fn a_thousand_seeds_that_begin_under_rules_2_keep_every_promise() {
     let tally = run_each(0..1000, |seed| run_seed_from_rules_2(seed, false), |_| {});
     failing::assert_as_listed("rules-2", 0..1000, &tally.failures);
-    for wanted in RULES_2_MARKS.into_iter().chain([Mark::RulesActivated, Mark::PaymentIdTooOld]) {
+    for wanted in [Mark::RulesActivated, Mark::OldRulesEnded, Mark::PaymentIdTooOld] {
         assert!(
             tally.marks.counts().any(|(mark, count)| mark == wanted && count > 0),
             "{wanted:?}"
@@ -41,7 +38,8 @@ fn the_rest_of_twenty_thousand_seeds_keep_every_promise() {
 fn two_hundred_seeds_reach_every_rare_path() {
     let tally = run_seeds(0..200, |_| {});
     let missed: Vec<_> = tally.marks.counts().filter(|(_, count)| *count == 0).collect();
-    assert!(missed.iter().all(|(mark, _)| RULES_2_MARKS.contains(mark)), "{missed:?}");
+    // Only the seeds that begin under rules 2 can reach this one, and their own test demands it.
+    assert_eq!(missed, [(Mark::OldRulesEnded, 0)]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ Not attempted. One accuser may be the only peer that can tell a real restore, so
 
 ## Test
 
-Seeds 613000725 and 613001385 are in `crates/sim/tests/failing/seeds.txt`.
+Seeds 613000725 and 613001385 showed it until they were redrawn. Seeds 1 and 37 now fail with the same message, and are in `crates/sim/tests/failing/seeds.txt`.
 
 ## Cost
 

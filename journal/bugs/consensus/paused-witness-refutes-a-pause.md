@@ -17,7 +17,7 @@ Not attempted. Two monotonic clocks alone cannot show whether one jumped or the 
 
 ## Test
 
-The seed is in `crates/sim/tests/failing/seeds.txt`.
+None. The seed no longer fails, since the changes of 0.4.0 redrew it.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Either changes when a restored machine is believed or a sound one restarts, and 
 
 ## Test
 
-The seed is in `crates/sim/tests/failing/seeds.txt`.
+None. The seed no longer fails, since the changes of 0.4.0 redrew it.
 
 ## Cost
 

@@ -21,7 +21,7 @@ The greeting needs a second field for the evidence, which replicas of 0.2.0 must
 
 ## Test
 
-Both seeds are in `crates/sim/tests/failing/seeds.txt`.
+Seed 613001247, which has not been redrawn, is in `crates/sim/tests/failing/seeds.txt`.
 
 ## Cost
 

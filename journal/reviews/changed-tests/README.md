@@ -39,6 +39,8 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for ids past retention](ids-past-retention.md).
 - [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
 - [The last changes to tests for release 0.3.0](last-changes-of-release-0-3.md). A second reader found all as strict as before, but for one more excused seed and one reopened bug. An excuse in the logbook's stories was too wide, and is now pinned to its two seeds.
+- [The oracles of time, and of upgrades](late-holds.md).
+- [Tests that the lean benchmark changed](lean-benchmark.md).
 - [The outside check names the timeline when it reads the log](log-pages-name-their-timeline.md).
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
 - [The archive's name is removed five times](lost-name-is-removed-five-times.md).
