@@ -9,3 +9,4 @@
 | `long_blackout_misdates_payments` | The restored cluster must now refuse payments until its date is confirmed. |
 | The list of failing seeds | Eleven of its 14 seeds no longer fail. Two were the first date of a new ledger, which is fixed. The others were probably only redrawn. Three are new: `fast-clock` 1 and 37, which were matched to their bug by the message alone, and `restored-memory` 42. |
 | `a_first_date_over_a_week_after_the_creation_needs_a_confirmation` | Stricter: a day. |
+| The tests of `migrate` | Each fixture is over a day old, so they now confirm the date as the guide says. The second plan, which differed only in its clock, now differs in its term. Each fixture has its own record of unfinished payments. |

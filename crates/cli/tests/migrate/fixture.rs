@@ -72,6 +72,8 @@ impl Fixture {
         let mut command = Command::new(kestrel_binary()?);
         command.arg("--json").args(line.split_whitespace()).current_dir(self.path("."));
         command.env("KESTREL_PROFILE", "cluster.toml");
+        // Tests share a fixture's cluster id, and must not meet each other's unfinished payments.
+        command.env("XDG_STATE_HOME", self.markers.path().join("state"));
         Ok(command)
     }
 
@@ -102,7 +104,20 @@ impl Fixture {
         read_tree(self.root.path())
     }
 
+    /// Starts replicas, of which a majority must then run.
     pub(crate) fn start(&mut self, ids: impl IntoIterator<Item = u8>) -> Result<()> {
+        let is_first = self.processes.is_empty();
+        self.spawn(ids)?;
+        if is_first { self.confirm_date() } else { Ok(()) }
+    }
+
+    /// Every fixture's last block is over a day old.
+    pub(crate) fn confirm_date(&self) -> Result<()> {
+        let today = jiff::Timestamp::now().strftime("%F");
+        self.run(&format!("date confirm {today} --deadline-ms {}", TIMEOUT.as_millis())).map(drop)
+    }
+
+    pub(crate) fn spawn(&mut self, ids: impl IntoIterator<Item = u8>) -> Result<()> {
         for id in ids {
             let line =
                 format!("{} --until-stdin-closes --set {}", start(id), self.marker_setting(id));

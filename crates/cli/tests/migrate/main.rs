@@ -138,6 +138,10 @@ fn plan(fixture: &Fixture, ids: &[u8], options: &str, out: &str) -> Result<Value
     for id in ids {
         fixture.run(&format!("migrate survey {} --out {id}.json {options}", config(*id)))?;
     }
+    plan_from_surveys(fixture, ids, out)
+}
+
+fn plan_from_surveys(fixture: &Fixture, ids: &[u8], out: &str) -> Result<Value> {
     let surveys = String::from_iter(ids.iter().map(|id| format!(" {id}.json")));
     let on = |id: &u8| fixture.run(&format!("migrate plan {} --out {out} {surveys}", config(*id)));
     let is_elsewhere = |it: &anyhow::Error| it.to_string().contains("plan on replica");
@@ -151,7 +155,11 @@ fn separate_machines_follow_one_plan_and_a_dead_one_follows_later() -> Result<()
     assert!(refusal(&alive[..3], "--vouch").contains("sound log"));
     assert!(refusal(&alive, "").contains("--vouch"));
     plan(&fixture, &alive, "--vouch", "plan")?;
-    plan(&fixture, &alive, "--vouch", "another")?;
+    // Equal surveys make equal plans. This is what a later election would have left.
+    let mut survey: Value = serde_json::from_slice(&fs::read(fixture.path("0.json"))?)?;
+    survey["term"] = json!(1000);
+    fs::write(fixture.path("0.json"), survey.to_string())?;
+    plan_from_surveys(&fixture, &alive, "another")?;
     for id in alive {
         fixture.run(&format!("migrate apply plan {} --vouch", config(id)))?;
     }
@@ -365,9 +373,10 @@ fn the_blocks_below_those_that_expired_while_a_replica_was_down_reach_a_backup()
 }
 
 fn bootstrap_and_open(fixture: &mut Fixture) -> Result<()> {
-    fixture.start(0..3)?;
+    fixture.spawn(0..3)?;
     fixture.run("bootstrap --dir .")?;
-    fixture.run("open --dir .").map(drop)
+    fixture.run("open --dir .")?;
+    fixture.confirm_date()
 }
 
 #[test]
