@@ -17,6 +17,7 @@ from pathlib import Path
 from cluster import PATIENCE_S
 from desk import PATIENT, Desk, place
 from kestrel import Client, Profile, Transfer
+from known_kit import until
 
 desk = Desk(signed=True, sets=["storage.retention_mib=1", "storage.snapshot_interval_blocks=10"]).open()
 run, ask, gained = desk.run, desk.ask, desk.gained
@@ -60,7 +61,16 @@ with Client(Profile.load(desk.dir / "cluster.toml"), desk.key(9).read_text(), de
 height = desk.next_height()
 run(archive, exits=1)
 desk.forget_history(height)
-run("backup --after monday --out friday", exits=1)
+
+
+def is_increment_refused() -> bool:
+    """A replica gives a backup the blocks above its snapshot, even below the floor. New blocks bring new snapshots."""
+    desk.next_height()
+    shutil.rmtree("friday", ignore_errors=True)
+    return desk.attempt("backup --after monday --out friday")[0] == 1
+
+
+until("the increment to be refused", is_increment_refused, seconds=3 * PATIENCE_S)
 ask(f"transfer --from 101 --to 205 --amount 10 --id {(recent := uuid.uuid4())} --since {height}", 1)
 ask(f"return {recent} --amount 6 --reason FOCR", 2)
 

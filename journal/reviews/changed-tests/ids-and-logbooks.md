@@ -21,3 +21,5 @@
 | `one_wrong_clock_judges_the_close_of_a_day` | Its replicas' clocks are set to noon. | Its set-up failed before 10:00 UTC, when tomorrow has begun nowhere. It now always meets the case that it is about. |
 
 A reviewer who wrote none of this read the changes to the cases and under `crates/*/tests`, and found them as this page says. That reviewer ran none of them for this, and read neither the deleted cases nor the simulator, the outside check or the unit tests. Every case that fills the table of ids also runs under the trial rules, so none holds only because nothing was forgotten.
+
+After that review, `snapshot_crosses_an_epoch` failed in three of 15 runs. It demanded at once that an increment below the floor is refused, but a replica rightly serves those blocks until it has a later snapshot. It now waits for the refusal, and held in 24 of 24 runs on busy cores.
