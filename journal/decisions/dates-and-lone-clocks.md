@@ -7,7 +7,7 @@
 | Problem | Change | Cost |
 |---|---|---|
 | `restore` and `migrate` confirmed their machine's date, if it was within a week, and a first start got a week too. One wrong clock carried the date ahead for good. | They confirm none, and a first start gets a day. | A longer gap takes `kestrel date confirm`. |
-| Clocks that were set back before a new ledger's first block reached a majority refused it for ever. That was behind both listed failures among the 20,000 seeds. | Clocks that agree on a date before the creation do not judge a first date within a day of it. | Clocks that were ahead at the first block, and are then corrected, can still stall it. |
+| Clocks that were set back before a new ledger's first block reached a majority refused it for ever. That was behind both listed failures among the 20,000 seeds. | Clocks that agree on a date before the creation do not judge a first date within a day of it. | Clocks that were ahead at the first block, and are then corrected, can still stall it. While the clocks say less than the creation, a stolen first leader can choose any date up to a day after it. |
 
 ## What cannot be ended
 

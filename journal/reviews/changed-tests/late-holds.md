@@ -2,7 +2,7 @@
 
 | Test | Change |
 |---|---|
-| The simulator's oracle of elapsed time | Looser in two ways, each a row of the guarantees: a pause that a paused peer refutes, and a new leader's count while the date is ahead of the clocks. It still excuses no early hold. |
+| The simulator's oracle of elapsed time | Looser in two ways, each a row of the guarantees: a pause that a paused peer refutes, and a new leader's count while the date is ahead of the clocks. It still excuses no early hold. The first excuse applies once any other machine was ever paused, which is wider than the guarantees' row. Nobody has checked this page. |
 | The simulator's restored ledgers | They get a new cluster id, as real ones do. |
 | The oracle of upgrades | A replica may stop at any final block that ends the rules of its release, and not only at the operator's activation, since rules 2 end by themselves. |
 | `two_hundred_seeds_reach_every_rare_path` | **Weaker:** the mark of an id that is turned away for a gap is gone. The table now stands in for a gap until it has forgotten an id, and none of 21,000 seeds had both. Only `lost_block_stalls_an_id_without_since`, under the trial rules, reaches that path. |
