@@ -73,14 +73,14 @@ The targets became 22 minutes for `.ci/run`, 15 for a gate without the three swe
 
 | Change | What it gains |
 |---|---|
-| The server is three crates, and those in which no payment settles have 16 code generation units | The release step took 277 s beside the test build and other work, where it had taken 407. |
+| The server is three crates, and those in which no payment settles have 16 code generation units | A cold release build took [209 s against 384](../measurements/fixes-and-the-lean-benchmark.md). |
 | Old releases are built without LTO | Not timed. They are cached after the first run. |
 | Cases about retention fill a table of 1,024 ids, and no longer wait 70 s for it to forget | With the slowest first, 694 cases took 399 s on a crowded machine. |
 | Each scenario and seed is a job | It can fill more than 20 cores. Not timed by itself. |
 | Each case states its own verdict | No file that every change edits. |
 
 **Both times are still missed.** The simulator needs about 30,000 s of CPU time and the rest about 14,000, which is 23 minutes of 32 cores. The steps with limits in real time reserve about 32,000 core-seconds, which is 16 minutes after the builds.
-The outside checks use under two of their eight cores, so the gate could gain most there. That was not tried, since starved cores are behind every test that fails now and then.
+In a fresh clone those steps ended after 20 minutes. No whole run was timed alone. The outside checks use about two of their eight cores, so the gate could gain most there. That was not tried, since starved cores are behind every test that fails now and then.
 
 We tried a better compiled simulator. These are CPU seconds, in two rounds on a busy machine:
 
