@@ -51,6 +51,7 @@ fn report(id: u8) -> Report {
         only_key: None,
         is_closed_provisionally: false,
         awaits_bootstrap: false,
+        is_in_doubt: false,
         lacks_boot_marker: id == 1,
         requires_member_certificates: false,
         certificate_ends: None,

@@ -12,13 +12,13 @@ use crate::{
 };
 
 pub(crate) fn envelope(bytes: &[u8]) {
-    if let Ok(envelope) = codec::decode::<Envelope>(bytes) {
-        assert_eq!(codec::decode(&codec::encode(&envelope)), Ok(envelope));
+    if let Ok(envelope) = Envelope::decode(bytes) {
+        assert_eq!(Envelope::decode(&envelope.encode()), Ok(envelope));
     }
 }
 
 pub(crate) fn envelopes() -> Vec<Vec<u8>> {
-    let mut seeds: Vec<_> = RECORDING.envelopes.iter().map(codec::encode).collect();
+    let mut seeds: Vec<_> = RECORDING.envelopes.iter().map(Envelope::encode).collect();
     seeds.sort_by_key(Vec::len);
     seeds.dedup_by_key(|seed| seed.len());
     seeds

@@ -29,12 +29,7 @@ impl LogWork {
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
-            Self::Job(
-                LogJob::Superseded
-                | LogJob::SaveClocks(_)
-                | LogJob::SaveMeetings(_)
-                | LogJob::VoidBootMarker,
-            )
+            Self::Job(LogJob::Superseded | LogJob::SaveClocks(_) | LogJob::VoidBootMarker)
             | Self::Halt(Halt::Replaced | Halt::Restored(_) | Halt::LeftOut) => false,
             _ => true,
         }
@@ -107,8 +102,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                     self.log.append(Record::Truncate(height));
                     self.log.sync()?;
                 }
-                LogWork::Job(LogJob::SaveClocks(clocks)) => self.log.save_clocks(&clocks),
-                LogWork::Job(LogJob::SaveMeetings(meetings)) => self.log.save_meetings(&meetings),
+                LogWork::Job(LogJob::SaveClocks(it)) => self.log.save_clocks(&it.0, &it.1),
                 LogWork::Job(LogJob::VoidBootMarker) => self.log.void_boot_marker()?,
                 LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {

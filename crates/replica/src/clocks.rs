@@ -28,7 +28,7 @@ pub struct ClockReading {
 pub struct Clocks {
     /// That of this machine's own readings.
     pub(crate) series: u32,
-    /// Unused. It keeps the encoding that release 0.2.0 reads and writes.
+    /// Unused. It keeps the encoding that release 0.3.0 reads and writes.
     led: Option<Term>,
     /// Each peer's latest reading, and this machine's clock when that arrived.
     peers: [Option<(ClockReading, Duration)>; REPLICA_IDS],
@@ -49,6 +49,11 @@ impl Clocks {
 
     pub(crate) fn note(&mut self, peer: ReplicaId, reading: ClockReading, raw: Duration) {
         self.peers[peer.index()] = Some((reading, raw));
+    }
+
+    /// That of the peer's latest reading.
+    pub(crate) fn series_of(&self, peer: ReplicaId) -> Option<u32> {
+        self.peers[peer.index()].map(|(reading, _)| reading.series)
     }
 
     /// The least that the peer's clock can say when this machine's says `raw`.

@@ -185,11 +185,6 @@ impl LedgerClock {
         self.pace.is_fast(clock.raw)
     }
 
-    /// What this machine's raw clock may have added to a short silence of a peer.
-    pub(crate) fn suspected_gain(&self, clock: Clock) -> Duration {
-        self.pace.suspected_gain(clock.raw)
-    }
-
     /// This replica has just cut the stamp that it [follows](Self::follow).
     pub(crate) fn on_cut(&mut self, clock: Clock) {
         self.stamp_age.on_cut();

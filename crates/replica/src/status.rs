@@ -44,6 +44,8 @@ pub struct Status {
     pub timeline: Timeline,
     /// Whether a client should use it: it is active and in touch with a majority.
     pub serving: bool,
+    /// Whether it cannot rule out that its machine was restored, and waits for another replica or for a vouch.
+    pub is_in_doubt: bool,
     /// Whether it is draining and has nothing left to finish.
     pub drained: bool,
     /// Its Raft term.

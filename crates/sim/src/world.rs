@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use kestrel_node::Work;
 use kestrel_replica::{Clock, Envelope, Event};
-use kestrel_types::{MemberId, Place, ReplicaId, RulesVersion, Verifier, codec};
+use kestrel_types::{MemberId, Place, ReplicaId, RulesVersion, Verifier};
 
 use crate::{
     Marks,
@@ -291,9 +291,9 @@ impl World {
             return;
         }
         if self.scenario.through_codec {
-            let bytes = codec::encode(&envelope);
+            let bytes = envelope.encode();
             self.trace.absorb(bytes.iter().map(|byte| u64::from(*byte)).sum());
-            envelope = codec::decode(&bytes).expect("what was encoded can be decoded");
+            envelope = Envelope::decode(&bytes).expect("what was encoded can be decoded");
         }
         self.tell(to, Event::Message(envelope));
     }

@@ -142,8 +142,8 @@ fn what_its_replicas_said_is_understood_and_said_alike() -> Result<()> {
     for_each_live_release(|release| {
         for line in release.lines("peers/messages.hex")? {
             let bytes = hex::decode(line)?;
-            let envelope: Envelope = codec::decode(&bytes).context("a message has changed")?;
-            ensure!(codec::encode(&envelope) == bytes, "{envelope:?} has changed");
+            let envelope = Envelope::decode(&bytes).context("a message has changed")?;
+            ensure!(envelope.encode() == bytes, "{envelope:?} has changed");
         }
         for line in release.lines("peers/reports.jsonl")? {
             let theirs: serde_json::Value = serde_json::from_str(line)?;

@@ -110,10 +110,11 @@ pub fn boot<D: Disk>(
     store.timeline = timeline.clone();
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
     config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
+    let (clocks, witnesses) = log.saved_clocks()?;
     let recovered = Recovered {
         disk_state,
-        clocks: log.saved_clocks()?,
-        meetings: log.saved_meetings()?,
+        clocks,
+        witnesses,
         epochs: StoredEpochs { transitions, entered: entered.epoch, tenure: log.tenure() },
         hard_state,
         generations,

@@ -19,10 +19,6 @@ use crate::{
 const SLACK: Duration = LOST_TIME_MAX;
 /// How long a replica distrusts its own clock after that has gained. Drift would explain the slack in this time.
 const DISTRUSTED_FOR: Duration = Duration::from_mins(20);
-/// For how long after a repeated gain a clock is taken to be gaining still.
-const GAINING_FOR: Duration = Duration::from_secs(10);
-/// What such a clock may add to a short silence. It hides as much of a restored machine's loss, so it must stay small.
-const SUSPECTED_GAIN: Duration = Duration::from_secs(4);
 /// A process that has not read its clock for longer was not running, and so was not listening to its peers.
 const TURN_MAX: Duration = Duration::from_millis(100);
 
@@ -115,11 +111,6 @@ impl Pace {
     /// Whether it has done so more than once. One gain may be a single step, or short pauses of the peers.
     pub(super) fn keeps_gaining(&self, now: Duration) -> bool {
         self.has_gained_again && self.is_fast(now)
-    }
-
-    pub(super) fn suspected_gain(&self, now: Duration) -> Duration {
-        let is_recent = now + DISTRUSTED_FOR < self.distrusted_until + GAINING_FOR;
-        if self.has_gained_again && is_recent { SUSPECTED_GAIN } else { Duration::ZERO }
     }
 
     /// Whether this machine's clock has lately lost time.

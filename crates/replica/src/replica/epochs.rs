@@ -125,7 +125,7 @@ impl Replica {
             return self.halt(Halt::Restored(evidence));
         }
         if let Message::Handovers(all) = message
-            && !self.memory.is_in_doubt()
+            && !self.memory.is_accused()
         {
             self.learn_handovers(all, Some(from));
         }

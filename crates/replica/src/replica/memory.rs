@@ -1,10 +1,10 @@
 //! Wires in the check that the replica's [memory](crate::memory) has not gone back.
 
-use kestrel_types::Height;
+use kestrel_types::{DiskState, Height};
 
 use super::Replica;
 use crate::{
-    interface::{Command, Halt, LogJob},
+    interface::{Command, Halt, LogJob, Notice},
     message::{Envelope, Message, RecoveryRound},
 };
 
@@ -12,6 +12,7 @@ impl Replica {
     /// Checks a message whose ends are both current, and delivers what may now be counted of its sender's.
     pub(super) fn on_current_message(&mut self, envelope: Envelope) {
         let from = envelope.route.from.replica;
+        self.note_reliance_on_memory();
         let mut admitted =
             match self.memory.admit(envelope, self.shell.peers.stretch(), self.shell.clock) {
                 Ok(admitted) => admitted,
@@ -28,38 +29,42 @@ impl Replica {
         }
     }
 
-    /// Adds the greeting to a message that needs one.
-    pub(super) fn greet(&self, Envelope { route, message, greeting, .. }: &mut Envelope) {
+    fn note_reliance_on_memory(&mut self) {
+        let is_recovering = self.mode.recovery_mut().is_some_and(|it| !it.is_decided());
+        let is_believed = !is_recovering || self.disks.disk_state() == DiskState::Current;
+        self.memory.set_relies_on_memory(is_believed && self.is_voter());
+    }
+
+    /// Adds the greeting to a message that needs one. Returns whether the message may be sent.
+    pub(super) fn greet(&self, Envelope { route, message, greeting, .. }: &mut Envelope) -> bool {
         let (to, present) = (route.to, self.shell.peers.route(route.to.replica));
         let is_peer = present == Some(*route);
-        if matches!(message, Message::Handovers(_)) || is_peer && self.mode.observer().is_none() {
-            *greeting = self.memory.greeting(to.replica, message, self.shell.clock);
-        }
-        // By a clock that is gaining, a peer that has been silent for a moment seems to have lost time.
-        if let Some(least) = greeting.as_mut().and_then(|it| it.your_clock.as_mut()) {
-            let excess = self.ledger_clock.suspected_gain(self.shell.clock);
-            least.raw_ms = least.raw_ms.saturating_sub(excess.as_millis() as u64);
-        }
         // A machine's clock outlives its processes, but a heartbeat is evidence only against its sender.
         let was_peer =
             present.is_none() && self.epochs.former_peers.get(to.replica) == Some(&to.incarnation);
-        if let Some(greeting) = greeting.as_mut().filter(|_| !is_peer && !was_peer) {
-            greeting.heard = None;
+        if matches!(message, Message::Handovers(_)) || is_peer && self.mode.observer().is_none() {
+            *greeting = self.memory.greeting((to, is_peer || was_peer), message, self.shell.clock);
         }
+        if let Message::Heartbeat(heartbeat) = message
+            && !self.memory.counts(to.replica)
+        {
+            (heartbeat.answers, heartbeat.vote) = (None, None);
+        }
+        // Peers that cannot tell would still count these.
+        !self.memory.is_accused()
+            || !message.rests_on_memory() && !matches!(message, Message::Compact(_))
     }
 
     /// Whether a heartbeat tells of a later process of this replica, from a peer that cannot tell a restore
-    /// from a replacement. The first must restart and the second must stay down, so another peer gets a moment
-    /// to speak first. Until then the heartbeat is dropped, as a link may do.
+    /// from a replacement. The first must restart and the second must stay down, so the heartbeat is dropped,
+    /// as a link may do.
     pub(super) fn awaits_better_witness(&self, Envelope { route, message, .. }: &Envelope) -> bool {
         let Message::Heartbeat(heartbeat) = message else { return false };
         let is_superseded = || {
             let me = self.shell.peers.seat(self.shell.peers.me().replica);
             heartbeat.generations[me] > self.disks.generations()[me]
         };
-        self.mode.is_trusted()
-            && is_superseded()
-            && self.memory.abstains(route.from.replica, self.shell.clock.monotonic)
+        self.mode.is_trusted() && is_superseded() && self.memory.abstains(route.from.replica)
     }
 
     /// The first height at which a peer's blocks show that this log holds a rival of one that it has forgotten.
@@ -78,16 +83,18 @@ impl Replica {
         self.shell.commands.push(Command::Log(LogJob::GiveUpAbove(rival.previous())));
     }
 
-    /// The job that saves the [`Meetings`](crate::Meetings). The host runs it now and then, and the next process
-    /// overlooks as much lost time as has passed since.
-    pub fn save_meetings(&self) -> Option<Command> {
-        let meetings = self.memory.meetings_to_save().filter(|_| !self.is_halted)?;
-        Some(Command::Log(LogJob::SaveMeetings(Box::new(meetings))))
-    }
-
     pub(super) fn remember_heartbeat(&mut self) {
-        if let Some(clocks) = self.memory.on_heartbeats_sent(self.shell.clock) {
-            self.shell.commands.push(Command::Log(LogJob::SaveClocks(Box::new(clocks))));
+        self.note_reliance_on_memory();
+        let had_lasted = self.memory.lasting_doubt().is_some();
+        match self.memory.on_heartbeats_sent(self.shell.clock) {
+            Ok(to_save) => {
+                let job = to_save.map(|it| Command::Log(LogJob::SaveClocks(Box::new(it))));
+                self.shell.commands.extend(job);
+            }
+            Err(evidence) => return self.halt(Halt::Restored(evidence)),
+        }
+        if let Some(cause) = self.memory.lasting_doubt().filter(|_| !had_lasted) {
+            self.shell.context().notice(Notice::InDoubt(cause));
         }
     }
 }

@@ -43,7 +43,7 @@ impl Replica {
         match self.mode.recovery_mut() {
             Some(it) => it.on_heartbeat(
                 (from, heartbeat),
-                self.memory.has_ever_answered(from),
+                self.memory.has_ever_answered(from) && self.memory.counts(from),
                 &mut self.disks,
                 &mut self.log,
                 cx,

@@ -57,6 +57,7 @@ impl Replica {
             disk_state: self.disks.disk_state(),
             timeline: peers.timeline().clone(),
             serving,
+            is_in_doubt: self.memory.lasting_doubt().is_some(),
             drained: self.health.is_draining()
                 && self.gateway.is_idle()
                 && (is_succeeded || is_irreplaceable || voter.is_none()),
@@ -111,6 +112,7 @@ impl Replica {
         }
         self.standing() == Standing::Active
             && !self.is_halted
+            && !(self.memory.is_accused() && self.memory.lasting_doubt().is_some())
             && peers.trusted(now) + 1 >= peers.voters().quorum()
             && self.recency.current_at().is_some()
             && !self.health.is_leaderless(now)

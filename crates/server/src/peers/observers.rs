@@ -10,7 +10,7 @@ use std::{convert::Infallible, io};
 
 use kestrel_net::mailbox::Budget;
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope, Event, Heartbeat, Message};
-use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, Term, codec};
+use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, Term};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{Mutex, Notify},
@@ -123,7 +123,7 @@ impl Peers {
             _ => None,
         };
         let envelope = withheld.as_ref().unwrap_or(envelope);
-        send(&links[class as usize].outbox, ENVELOPE, |frame| codec::encode_into(envelope, frame));
+        send(&links[class as usize].outbox, ENVELOPE, |frame| self.encode_into(envelope, frame));
     }
 
     async fn keep_reporting(&self, outbox: &Outbox) -> Infallible {

@@ -2,7 +2,7 @@
 //! proof that follows the greeting is left out, since it belongs to a TLS session.
 
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope};
-use kestrel_types::{ReplicaId, codec};
+use kestrel_types::ReplicaId;
 use tokio::io::AsyncWriteExt;
 
 use super::wire::{self, Frames, Greeting, TrafficClass};
@@ -25,7 +25,7 @@ impl Transcript {
         let mut bytes =
             Greeting { replica: self.from, traffic_class: TrafficClass::Urgent }.encode();
         for (envelope, number) in self.envelopes.iter().zip(0..) {
-            wire::put_message(&mut bytes, number, |frame| codec::encode_into(envelope, frame));
+            wire::put_message(&mut bytes, number, |frame| frame.extend(envelope.encode()));
         }
         for report in self.reports.iter().flat_map(serde_json::to_vec) {
             wire::put_frame(&mut bytes, |frame| frame.extend(report));
@@ -38,7 +38,7 @@ impl Transcript {
         let (mut writer, mut reader) = tokio::io::duplex(piece_bytes);
         let write = async move { writer.write_all(bytes).await };
         let read = async move {
-            let from = Greeting::read(&mut reader).await.ok()?.replica;
+            let from = Greeting::read(&mut reader).await.ok()?.0.replica;
             let mut frames = Frames::new(reader, ENVELOPE_BYTES_MAX);
             let mut said = Self { from, envelopes: Vec::new(), reports: Vec::new() };
             while let Ok(payload) = frames.next().await {

@@ -303,6 +303,12 @@ fn describe(notice: Notice) -> (&'static str, String) {
             };
             ("trusted", format!("trusted: {why}"))
         }
+        Notice::InDoubt(cause) => (
+            "in_doubt",
+            format!(
+                "its machine may have been restored: {cause}. It waits for another replica, or for a vouch"
+            ),
+        ),
         Notice::VouchRefused => ("vouch_refused", "refused a vouch: its disk went back".into()),
         Notice::RulesActivated { rules, from } => {
             ("rules_activated", format!("rules version {rules} is in force from height {from}"))

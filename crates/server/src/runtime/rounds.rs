@@ -20,8 +20,6 @@ use crate::{
 const STATUS_INTERVAL: Duration = Duration::from_millis(5);
 /// A handover from a peer also says whom the closing block has named. Without that, a new voter must recover.
 const PEERS_HANDOVER_WAIT: Duration = Duration::from_secs(1);
-/// See [`Replica::save_meetings`].
-const SAVE_MEETINGS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A round handles all that has arrived before it polls, so that under load each round does more.
 pub(super) fn of_protocol(
@@ -31,7 +29,6 @@ pub(super) fn of_protocol(
 ) -> Round {
     let mut status_due = Duration::ZERO;
     let mut level_at = Duration::ZERO;
-    let mut save_due = Duration::ZERO;
     Box::new(move |letters| {
         let clock = dispatcher.process_clock.clock();
         // After the events are collected, so that none that arrived after a restore is handled.
@@ -48,10 +45,6 @@ pub(super) fn of_protocol(
             *dispatcher.parcel_interval.lock() = replica.parcel_interval();
             dispatcher.wake_overdue();
             status_due = clock.monotonic + STATUS_INTERVAL;
-        }
-        if clock.monotonic >= save_due {
-            dispatcher.route_all(replica.save_meetings().into_iter().map(Work::from));
-            save_due = clock.monotonic + SAVE_MEETINGS_INTERVAL;
         }
         let until = dispatcher.process_clock.instant(replica.deadline());
         Rest { until, filter: replica.wake_filter() }

@@ -47,6 +47,9 @@ pub struct Report {
     /// Whether it is closed only because one peer is.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_closed_provisionally: bool,
+    /// Whether it cannot rule out that its machine was restored, and waits for another replica or for a vouch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_doubt: bool,
     /// Whether its `witness_dir` is no place for a boot marker.
     #[serde(default)]
     pub lacks_boot_marker: bool,

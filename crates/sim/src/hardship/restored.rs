@@ -89,10 +89,19 @@ impl World {
         match fatal {
             Fatal::Restored(_) | Fatal::Replaced if was_restored => true,
             Fatal::Restored(Restored::LostTime(_)) => machine.raw.lost(self.now()) > LOST_TIME_MAX,
+            // Only a wrong clock keeps a peer that has rebooted from bearing out this machine's.
+            Fatal::Restored(Restored::NoWitness) => self.was_any_clock_wrong(),
             Fatal::Restored(Restored::Block(_)) => machine.taint.orphans_term.is_some(),
             Fatal::Restored(Restored::Successor) => machine.is_on_former_host(),
             _ => false,
         }
+    }
+
+    /// Whether any machine's wall clock has been wrong, or its monotonic one has stood still or gained.
+    pub(crate) fn was_any_clock_wrong(&self) -> bool {
+        self.machines.iter().any(|it| {
+            it.wall.was_ever_wrong() || it.raw.gain.is_some() || !it.raw.lost(self.now()).is_zero()
+        })
     }
 
     /// Whether this block is one of the replica's [orphans](crate::machine::Machine::orphans).

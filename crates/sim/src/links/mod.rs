@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_replica::{Envelope, Event};
 use kestrel_transport::{Class, Output, Transport};
-use kestrel_types::{REPLICAS_MAX, ReplicaId, ReplicaSet, codec};
+use kestrel_types::{REPLICAS_MAX, ReplicaId, ReplicaSet};
 
 use self::{
     paths::{Datagram, PathEnd},
@@ -171,7 +171,7 @@ impl Links {
     fn send(&mut self, envelope: &Envelope, event_queue: &mut EventQueue<Happening>) {
         let (from, to) = (envelope.route.from.replica, envelope.route.to.replica);
         let class = if envelope.message.is_signal() { Class::Signal } else { Class::Ordered };
-        let (now, message) = (event_queue.now(), codec::encode(envelope));
+        let (now, message) = (event_queue.now(), envelope.encode());
         let host = self.hosts[from.index()].as_mut().expect("only a running replica sends");
         if let Some(id) = host.outbound[to.index()][class as usize] {
             self.streams.get_mut(&id).expect("an end is open").audit.sent(now, message.clone());

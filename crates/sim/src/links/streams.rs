@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kestrel_replica::Event;
+use kestrel_replica::{Envelope, Event};
 use kestrel_transport::{Class, Delivery, LinkKey};
-use kestrel_types::{ReplicaId, codec};
+use kestrel_types::ReplicaId;
 
 use super::{LinkStep, Links, SILENCE_MAX, Surroundings, audit::Audit};
 use crate::{
@@ -155,7 +155,7 @@ impl Links {
             let stream = id.and_then(|id| self.streams.get_mut(&id)).filter(|it| it.is_read);
             ensure!(stream.is_some(), OneOrder, "a stream {from}>{to} delivers after its end");
             stream.expect("it has been checked").audit.delivered(to, &delivery)?;
-            let envelope = codec::decode(message).expect("it is as it was sent");
+            let envelope = Envelope::decode(message).expect("it is as it was sent");
             around.events.push((to, Event::Message(envelope)));
         }
         Ok(())

@@ -160,12 +160,18 @@ impl World {
     /// Vouches as an honest operator would, and also where the replica knows better.
     pub(crate) fn vouch_for(&mut self, replica: ReplicaId) {
         let Some(status) = self.status(replica) else { return };
+        // While all clocks are right, a replica that is trusted must never need a vouch.
+        if status.standing != Standing::Recovering && !self.was_any_clock_wrong() {
+            return;
+        }
         let machine = &mut self.machines[replica.index()];
         if machine.is_intact() && status.standing == Standing::Recovering {
             // That includes making sure that any host which the replica has left is off.
             machine.former_host = None;
         }
-        if machine.is_intact() || status.disk_state == DiskState::Stale {
+        let is_refused =
+            status.standing == Standing::Recovering && status.disk_state == DiskState::Stale;
+        if machine.is_intact() || is_refused {
             self.tell(replica, Event::Vouch);
         }
     }

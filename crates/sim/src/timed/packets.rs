@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_replica::{Envelope, Event};
 use kestrel_transport::{Class, Estimate, LinkKey, Output, Transport, Window};
-use kestrel_types::{ReplicaId, ReplicaSet, codec};
+use kestrel_types::{ReplicaId, ReplicaSet};
 use kestrel_wan::{Loss, LossProcess};
 
 use super::{Cluster, Setup, host::Happening};
@@ -96,7 +96,7 @@ impl Cluster {
     /// Gives the transport a message, which leaves with the others of this moment.
     pub(super) fn send_in_packets(&mut self, site: usize, envelope: &Envelope) {
         let class = if envelope.message.is_signal() { Class::Signal } else { Class::Ordered };
-        let (to, message) = (envelope.route.to.replica, codec::encode(envelope).into());
+        let (to, message) = (envelope.route.to.replica, envelope.encode().into());
         self.hosts[site].transport.send(self.now, to, class, message);
         self.transmit_by(site, Some(self.now));
     }
@@ -122,7 +122,7 @@ impl Cluster {
         }
         self.transmit_by(site, self.hosts[site].transport.deadline());
         for delivery in deliveries {
-            let envelope = codec::decode(&delivery.message).expect("it is as it was sent");
+            let envelope = Envelope::decode(&delivery.message).expect("it is as it was sent");
             self.tell(site, Event::Message(envelope));
         }
     }

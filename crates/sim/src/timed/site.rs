@@ -98,7 +98,7 @@ impl Site {
             epochs: Default::default(),
             disk_state: DiskState::Unknown,
             clocks: None,
-            meetings: None,
+            witnesses: None,
             withdrawn: Vec::new(),
             generations: Generations::default(),
             timeline: Default::default(),

@@ -3,11 +3,12 @@
 //! ```text
 //! boot marker-CLUSTER-REPLICA = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE,
 //!                                 writes u64 LE, generation's term u64 LE, its height u64 LE)
-//! clocks-CLUSTER-REPLICA  = frame("KSTL-CLS", version, hash of the boot id, the readings)
-//! meetings-CLUSTER-REPLICA = frame("KSTL-MET", version, hash of the boot id, the last meetings), and any bytes
+//! clocks-CLUSTER-REPLICA  = frame("KSTL-CLS", version, hash of the boot id, the readings) frame(the witnesses)
 //! ```
 //!
-//! It lives in memory and is never synced, since it must not outlive the machine's boot. It names
+//! Release 0.3.0 neither reads nor writes the frame of the witnesses.
+//!
+//! The marker lives in memory and is never synced, since it must not outlive the machine's boot. It names
 //! the last synced write *before* anything that rests on that write is sent, so a log that bears it
 //! out has forgotten no promise that was made on this host. Whether the replica has run on another
 //! since is for its peers to say.
@@ -24,11 +25,10 @@ use super::{
     Life,
     segment::{Mark, Nonce},
 };
-use crate::{Disk, File, version::Format};
+use crate::{Disk, File, frame, version::Format};
 
 const FORMAT: Format = Format { kind: *b"KSTL-WIT", version: 2 };
 const CLOCKS_FORMAT: Format = Format { kind: *b"KSTL-CLS", version: 1 };
-const MEETINGS_FORMAT: Format = Format { kind: *b"KSTL-MET", version: 1 };
 
 /// Of one length whatever it holds, so that a single write replaces it.
 type Testimony = (Digest, [u8; 16], [[u8; 8]; 3]);
@@ -38,8 +38,6 @@ pub(super) struct BootMarker<D: Disk> {
     /// It names the owner, so that another cluster on the same machine neither reads nor replaces it.
     name: String,
     clocks_name: String,
-    meetings_name: String,
-    meetings_file: Option<D::File>,
     boot: Digest,
     /// Open exactly while the log is trusted.
     file: Option<D::File>,
@@ -49,9 +47,8 @@ impl<D: Disk> BootMarker<D> {
     pub(super) fn new(disk: D, Life { owner, boot_id, .. }: &Life) -> Self {
         let name = format!("witness-{}-{}", owner.cluster.0, owner.replica);
         let clocks_name = format!("clocks-{}-{}", owner.cluster.0, owner.replica);
-        let meetings_name = format!("meetings-{}-{}", owner.cluster.0, owner.replica);
         let boot = blake3::hash(boot_id.as_bytes()).into();
-        Self { disk, name, clocks_name, meetings_name, meetings_file: None, boot, file: None }
+        Self { disk, name, clocks_name, boot, file: None }
     }
 
     /// What it says, if it is sound and of this boot.
@@ -84,38 +81,24 @@ impl<D: Disk> BootMarker<D> {
         self.disk.remove(&self.name)
     }
 
-    pub(super) fn save_clocks(&self, clocks: &impl Serialize) -> io::Result<()> {
-        self.disk.replace(&self.clocks_name, &CLOCKS_FORMAT.encode(&(self.boot, clocks)))
-    }
-
-    pub(super) fn saved_clocks<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
-        self.read_of_this_boot(&CLOCKS_FORMAT, &self.clocks_name)
-    }
-
-    /// Does nothing unless the marker is being kept. A single write replaces the frame.
-    pub(super) fn save_meetings(&mut self, meetings: &impl Serialize) -> io::Result<()> {
-        if !self.is_kept() {
-            return Ok(());
-        }
-        let (disk, name) = (&self.disk, &self.meetings_name);
-        let file = match self.meetings_file.take() {
-            Some(file) => file,
-            None => disk.open(name).or_else(|_| disk.create(name))?,
-        };
-        self.meetings_file.insert(file).write_at(0, &MEETINGS_FORMAT.encode(&(self.boot, meetings)))
-    }
-
-    pub(super) fn saved_meetings<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
-        self.read_of_this_boot(&MEETINGS_FORMAT, &self.meetings_name)
-    }
-
-    fn read_of_this_boot<T: DeserializeOwned>(
+    pub(super) fn save_clocks(
         &self,
-        format: &Format,
-        name: &str,
-    ) -> io::Result<Option<T>> {
-        let saved: Option<(Digest, T)> = format.read(&self.disk, name)?;
-        Ok(saved.filter(|(boot, _)| *boot == self.boot).map(|(_, contents)| contents))
+        clocks: &impl Serialize,
+        witnesses: &impl Serialize,
+    ) -> io::Result<()> {
+        let mut bytes = CLOCKS_FORMAT.encode(&(self.boot, clocks));
+        frame::append(&mut bytes, 0, witnesses);
+        self.disk.replace(&self.clocks_name, &bytes)
+    }
+
+    pub(super) fn saved_clocks<C: DeserializeOwned, W: DeserializeOwned>(
+        &self,
+    ) -> io::Result<(Option<C>, Option<W>)> {
+        let bytes = self.disk.read(&self.clocks_name)?.unwrap_or_default();
+        let Some((first, rest)) = frame::split(&bytes, 0) else { return Ok((None, None)) };
+        let (boot, clocks): (Digest, C) = CLOCKS_FORMAT.decode(&self.clocks_name, first)?;
+        let witnesses = frame::decode(rest, 0).map(|(witnesses, _)| witnesses);
+        Ok(if boot == self.boot { (Some(clocks), witnesses) } else { (None, None) })
     }
 
     fn encode(&self, Mark { nonce, writes, generation }: Mark) -> Vec<u8> {

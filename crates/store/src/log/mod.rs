@@ -282,28 +282,18 @@ impl<D: Disk> Log<D> {
         self.boot_marker.delete()
     }
 
-    /// Keeps readings of the replicas' clocks beside the boot marker, until the machine reboots.
-    pub fn save_clocks(&self, clocks: &impl Serialize) {
-        if let Err(error) = self.boot_marker.save_clocks(clocks) {
+    /// Keeps readings of the replicas' clocks and their witnesses beside the boot marker, until the machine reboots.
+    pub fn save_clocks(&self, clocks: &impl Serialize, witnesses: &impl Serialize) {
+        if let Err(error) = self.boot_marker.save_clocks(clocks, witnesses) {
             tracing::warn!(%error, "cannot save the peers' clocks beside the boot marker");
         }
     }
 
     /// What was last [saved](Self::save_clocks) in this boot of the machine.
-    pub fn saved_clocks<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+    pub fn saved_clocks<C: DeserializeOwned, W: DeserializeOwned>(
+        &self,
+    ) -> io::Result<(Option<C>, Option<W>)> {
         self.boot_marker.saved_clocks()
-    }
-
-    /// Keeps the clocks at the last meetings with the peers beside the boot marker, if there is one. It syncs nothing.
-    pub fn save_meetings(&mut self, meetings: &impl Serialize) {
-        if let Err(error) = self.boot_marker.save_meetings(meetings) {
-            tracing::debug!(%error, "cannot save the last meetings beside the boot marker");
-        }
-    }
-
-    /// What was last [saved](Self::save_meetings) in this boot of the machine.
-    pub fn saved_meetings<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
-        self.boot_marker.saved_meetings()
     }
 
     /// Copies the segments to files named `cut-log-*`, before the blocks in them are given up.

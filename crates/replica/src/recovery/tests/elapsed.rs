@@ -227,6 +227,32 @@ fn one_monotonic_clock_that_gains_is_outvoted() {
     }
 }
 
+/// One of three is down, so no majority of the peers can find the leader's raw clock out.
+#[test]
+fn the_wall_clock_finds_out_a_monotonic_one_that_gains_and_adds_no_time() {
+    for (gain_percent, wall_step_s, behind_max_s) in [(20, 0, 1), (0, 86_400, 0), (0, -10, 6)] {
+        let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+        run(&mut machines, &mut now, 10, |_| ());
+        let (leader, since) = (leader_of(&machines, now), now);
+        machines[(leader + 1) % 3].replica.handle(Clock::at(now), Event::Restored);
+        let clock = |id, now: Duration| {
+            let faulty = (now - since).saturating_sub(SECOND) * u32::from(id == leader);
+            let step_us = if faulty.is_zero() { 0 } else { 1_000_000 * wall_step_s };
+            let wall = Timestamp(Clock::at(now).wall.0.saturating_add_signed(step_us));
+            Clock { raw: now + faulty * gain_percent / 100, wall, monotonic: now }
+        };
+        for _ in 0..30 {
+            machines[leader].replica.handle(clock(leader, now), empty_batch());
+            run_on(clock, &mut machines, &mut now, 1, |_| ());
+        }
+        let times = machines[leader].history.iter().filter_map(|it| it.executed.block.times());
+        let (counted, cut_at) =
+            (Duration::from_micros(times.map(|it| it.elapsed_us).sum()), now - SECOND);
+        let allowed = cut_at - behind_max_s * SECOND - SECOND / 10..cut_at + SECOND * 6 / 10;
+        assert!(allowed.contains(&counted), "{gain_percent}, {wall_step_s}: {counted:?}");
+    }
+}
+
 /// The leader's peers have new raw clocks when it reads its own again, which is then 30 s further on.
 #[test]
 fn wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it() {
@@ -242,7 +268,11 @@ fn wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it(
             monotonic: now,
         };
         (0..3).filter(|id| *id != leader).for_each(|id| machines[id].restart(clock(id, now)));
-        run_on(clock, &mut machines, &mut now, 5, |_| ());
+        // If it heard both, wrong clocks would make it give up its boot marker. With one it waits for a vouch.
+        machines[(leader + 1) % 3].replica.handle(clock(leader + 1, now), Event::Restored);
+        run_on(clock, &mut machines, &mut now, 2, |_| ());
+        machines[leader].replica.handle(clock(leader, now), Event::Vouch);
+        run_on(clock, &mut machines, &mut now, 3, |_| ());
         machines[leader].replica.handle(clock(leader, now), empty_batch());
         run_on(clock, &mut machines, &mut now, 1, |_| ());
         let times = machines[leader].history.iter().filter_map(|it| it.executed.block.times());

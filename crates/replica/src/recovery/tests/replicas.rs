@@ -285,7 +285,7 @@ pub(super) fn disk(disk_state: DiskState) -> Recovered {
         epochs: Default::default(),
         disk_state,
         clocks: None,
-        meetings: None,
+        witnesses: None,
         withdrawn: Vec::new(),
         hard_state,
         generations,

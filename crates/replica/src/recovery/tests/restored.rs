@@ -18,26 +18,34 @@ pub(super) struct Cluster {
     pub(super) machines: Vec<Machine>,
     /// What each machine's clocks say.
     clocks: [Duration; 7],
+    /// By how much each wall clock is ahead of that.
+    wall_leads: [Duration; 7],
+    /// The machines whose links have wire version 5.
+    of_wire_5: Vec<usize>,
     /// How long each message takes.
     delay: Duration,
 }
 
 impl Cluster {
+    fn of(machines: Vec<Machine>) -> Self {
+        let (clocks, wall_leads, of_wire_5, delay) = Default::default();
+        Self { machines, clocks, wall_leads, of_wire_5, delay }
+    }
+
     pub(super) fn serving() -> Self {
         let start =
             |id| Machine::one_of(7, id, Incarnation(u64::from(id) + 1), disk(DiskState::Current));
-        let mut cluster = Self {
-            machines: (0..7).map(start).collect(),
-            clocks: Default::default(),
-            delay: Duration::ZERO,
-        };
+        let mut cluster = Self::of((0..7).map(start).collect());
         cluster.run(ALL, 3 * SECOND);
         assert!(cluster.serve(ALL));
         cluster
     }
 
     fn clock(&self, id: usize) -> Clock {
-        Clock::at(self.clocks[id])
+        Clock {
+            wall: Clock::at(self.clocks[id] + self.wall_leads[id]).wall,
+            ..Clock::at(self.clocks[id])
+        }
     }
 
     fn tell(&mut self, id: usize, event: Event) {
@@ -65,8 +73,17 @@ impl Cluster {
             }
             sent.retain(|it| group.contains(&it.route.to.replica.index()) && passes(it));
             self.pass(ALL, self.delay);
-            sent.into_iter()
-                .for_each(|it| self.tell(it.route.to.replica.index(), Event::Message(it)));
+            sent.into_iter().for_each(|it| self.deliver(&it));
+        }
+    }
+
+    fn deliver(&mut self, envelope: &Envelope) {
+        let ends = [envelope.route.from, envelope.route.to].map(|it| it.replica.index());
+        let version = if ends.iter().any(|id| self.of_wire_5.contains(id)) { 5 } else { 6 };
+        if envelope.message.wire_version() <= version {
+            let mut bytes = Vec::new();
+            envelope.encode_into(version, &mut bytes);
+            self.tell(ends[1], Event::Message(Envelope::decode(&bytes).unwrap()));
         }
     }
 
@@ -144,8 +161,10 @@ fn peers_that_missed_a_block_take_none_from_a_restored_leader() {
     cluster.run_with(&rest, SECOND / 20, |it| it.route.from.replica.index() == leader);
     assert!(cluster.status(leader).ordered > before, "it has cut another block at that height");
     cluster.run(&rest, 2 * SECOND);
-    assert!(matches!(cluster.evidence(leader), Some(Restored::LostTime(_))));
+    assert!(cluster.status(leader).is_in_doubt);
     assert!(ids[4..].iter().all(|id| cluster.status(*id).ordered == before));
+    cluster.run(ALL, SECOND / 2);
+    assert!(cluster.evidence(leader).is_some());
 }
 
 #[test]
@@ -159,8 +178,10 @@ fn no_message_overtakes_the_greeting() {
     cluster.run_with(ALL, SECOND / 10, |it| {
         it.route.to.replica.index() != follower || !is_heartbeat(it)
     });
+    cluster.run(ALL, SECOND / 10);
     assert!(cluster.evidence(follower).is_some());
-    assert_eq!(cluster.status(follower).final_header, before);
+    let status = cluster.status(follower);
+    assert_eq!((status.final_header, status.ordered), (before, before.height));
 }
 
 #[test]
@@ -187,7 +208,6 @@ fn such_a_machine_restarts_although_the_first_peer_that_it_hears_has_rebooted() 
 }
 
 #[test]
-#[should_panic(expected = "has halted for good: Replaced")]
 fn such_a_machine_restarts_although_it_hears_only_a_rebooted_peer() {
     let mut cluster = Cluster::serving();
     cluster.reboot(6);
@@ -196,7 +216,6 @@ fn such_a_machine_restarts_although_it_hears_only_a_rebooted_peer() {
     cluster.clocks[0] = Duration::ZERO;
     cluster.run(&ALL[..6], 3 * SECOND);
     cluster.restore(6);
-    // It runs for longer than the peer has been up, so no uptime gives it away.
     cluster.pass(&[6], 4 * SECOND);
     cluster.run(&[0, 6], 3 * SECOND);
     cluster.run(ALL, SECOND);
@@ -255,13 +274,14 @@ fn a_restored_machine_that_no_peer_can_tell_makes_no_majority() {
     assert!(!cluster.serve(&ids[3..]), "a final block is lost");
 }
 
-/// Three reboot in turn while the fourth replica is away. Their clocks go on, or start again from `uptime`.
+/// Three reboot in turn while the fourth replica is away. Their raw clocks go on, or start again from `uptime`.
 fn with_rebooted_peers(uptime: Option<Duration>) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::serving();
     let ids = cluster.by_role();
     for id in &ids[4..] {
         cluster.reboot(*id);
-        cluster.clocks[*id] = uptime.unwrap_or(cluster.clocks[*id]);
+        let uptime = uptime.unwrap_or(cluster.clocks[*id]);
+        cluster.wall_leads[*id] = std::mem::replace(&mut cluster.clocks[*id], uptime) - uptime;
         cluster.run(&[&ids[..3], &ids[4..]].concat(), 3 * SECOND);
     }
     (cluster, ids)
@@ -282,7 +302,7 @@ fn left_with_rebooted_peers(is_restored: bool, uptime: Option<Duration>) -> bool
         let before = cluster.status(ids[4]).ordered;
         cluster.read(ids[4]);
         cluster.run(&ids[3..], 10 * SECOND);
-        assert!(matches!(cluster.evidence(ids[3]), Some(Restored::LostTime(_))));
+        assert!(cluster.status(ids[3]).is_in_doubt);
         assert!(ids[4..].iter().all(|id| cluster.status(*id).ordered <= before));
         return cluster.serve(&ids[4..]);
     }
@@ -303,13 +323,118 @@ fn a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted() {
 }
 
 #[test]
-#[should_panic(expected = "a final block is lost")]
 fn a_restored_machine_makes_no_majority_with_peers_that_rebooted_before_its_snapshot() {
+    for is_of_wire_5 in [false, true] {
+        let (mut cluster, ids) = restored_to_after_the_reboots();
+        cluster.of_wire_5.extend(ids[4..].iter().filter(|_| is_of_wire_5));
+        // The peers read its clock long before it hears them.
+        cluster.run_with(&ids[3..], 3 * SECOND, |it| {
+            it.route.to.replica.index() != ids[3] || !is_heartbeat(it)
+        });
+        cluster.run(&ids[3..], 10 * SECOND);
+        assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
+        cluster.run(ALL, 3 * SECOND);
+        assert!(cluster.evidence(ids[3]).is_some());
+    }
+}
+
+#[test]
+fn a_rebooted_peer_whose_wall_clock_hides_the_loss_speaks_for_no_other() {
+    let (mut cluster, ids) = restored_to_after_the_reboots();
+    cluster.wall_leads[ids[4]] -= 3 * SECOND;
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
+}
+
+#[test]
+#[should_panic(expected = "a final block is lost")]
+fn a_restored_machine_makes_no_majority_with_rebooted_peers_whose_wall_clocks_have_all_lost_as_much()
+ {
+    let (mut cluster, ids) = restored_to_after_the_reboots();
+    ids[4..].iter().for_each(|id| cluster.wall_leads[*id] -= 3 * SECOND);
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
+}
+
+#[test]
+fn a_sound_replica_among_rebooted_peers_with_wrong_clocks_waits_for_a_witness_a_correction_or_a_vouch()
+ {
+    for remedy in 0..3 {
+        let (mut cluster, ids) = with_rebooted_peers(None);
+        cluster.wall_leads[ids[4]] += 60 * SECOND;
+        cluster.run(&ids[3..], 5 * SECOND);
+        assert!(cluster.status(ids[3]).is_in_doubt && !cluster.serve(&ids[4..5]));
+        match remedy {
+            0 => cluster.run(&ids[2..], SECOND),
+            1 => cluster.wall_leads[ids[4]] -= 60 * SECOND,
+            _ => cluster.tell(ids[3], Event::Vouch),
+        }
+        cluster.run(&ids[3..], 5 * SECOND);
+        assert!(cluster.serve(&ids[3..]) && !cluster.status(ids[3]).is_in_doubt, "{remedy}");
+    }
+}
+
+#[test]
+fn a_replica_whose_six_peers_lose_their_readings_needs_no_vouch_and_restarts_only_if_their_clocks_are_wrong()
+ {
+    for (wall_lead, evidence) in [(Duration::ZERO, None), (60 * SECOND, Some(Restored::NoWitness))]
+    {
+        let mut cluster = Cluster::serving();
+        for id in 1..7 {
+            cluster.wall_leads[id] = wall_lead;
+            let clock = cluster.clock(id);
+            cluster.machines[id].restart_as_one_of(7, clock);
+        }
+        cluster.run(ALL, 5 * SECOND);
+        assert_eq!(cluster.evidence(0), evidence);
+        assert!(evidence.is_some() || cluster.serve(ALL));
+    }
+}
+
+/// The restored machine hears nothing until its new heartbeats are later than those that it has forgotten.
+#[test]
+fn later_heartbeats_do_not_replace_a_forgotten_one() {
+    let mut cluster = Cluster::serving();
+    cluster.run(ALL, SECOND / 10);
+    cluster.restore(6);
+    // Real heartbeats are timed in nanoseconds, and two runs share none.
+    cluster.pass(&[6], Duration::from_nanos(1));
+    cluster.run_with(ALL, SECOND / 4, |it| it.route.to.replica.index() != 6);
+    cluster.run(ALL, SECOND / 10);
+    assert!(matches!(cluster.evidence(6), Some(Restored::Heartbeat(_))));
+}
+
+#[test]
+fn a_later_process_does_not_replace_a_forgotten_heartbeat() {
+    let mut cluster = Cluster::serving();
+    cluster.run(ALL, SECOND / 10);
+    let clock = cluster.clock(6);
+    cluster.machines[6].restart_as_one_of(7, clock);
+    cluster.run(ALL, SECOND / 20);
+    cluster.restore(6);
+    cluster.pass(&[6], Duration::from_nanos(1));
+    cluster.run(ALL, SECOND / 2);
+    assert!(matches!(cluster.evidence(6), Some(Restored::Heartbeat(_))));
+}
+
+#[test]
+fn lost_heartbeats_and_links_of_wire_version_5_restart_nobody() {
+    let (mut cluster, count) = (Cluster::serving(), std::cell::Cell::new(0));
+    cluster.of_wire_5.extend([0, 1, 2]);
+    cluster.run_with(ALL, 3 * SECOND, |_| count.replace(count.get() + 1) % 5 != 0);
+    cluster.run(&ALL[1..5], 3 * SECOND);
+    assert!(cluster.serve(&ALL[1..5]));
+    cluster.pass(&ALL[1..], SECOND);
+    cluster.run(ALL, 3 * SECOND);
+    assert!(matches!(cluster.evidence(0), Some(Restored::LostTime(_))) && cluster.serve(&ALL[1..]));
+}
+
+/// The fourth replica loses three seconds, and a final block.
+fn restored_to_after_the_reboots() -> (Cluster, Vec<usize>) {
     let (mut cluster, ids) = with_rebooted_peers(Some(Duration::ZERO));
     finalize_without_the_last_three(&mut cluster, &ids);
     cluster.restore_from(with_rebooted_peers(Some(Duration::ZERO)).0, ids[3]);
-    cluster.run(&ids[3..], 10 * SECOND);
-    assert!(!cluster.serve(&ids[3..]), "a final block is lost");
+    (cluster, ids)
 }
 
 #[test]
@@ -433,8 +558,8 @@ fn a_leader_that_was_paused_dates_no_batch_of_its_own_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "K29: the batch is backdated")]
 fn a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway() {
+    assert!(orders_a_batch_after(Duration::ZERO, FAR, true));
     assert!(!orders_a_batch_after(20 * SECOND, FAR, true), "K29: the batch is backdated");
 }
 
@@ -483,7 +608,7 @@ fn blackout(leader: u8, own: &[Block]) -> Cluster {
     let log =
         |id| if id == leader { own.to_vec() } else { cut_by(leader, 0, 1 + u64::from(id == 3)) };
     let machines = (0..7).map(|id| rebooted(id, 1, log(id))).collect();
-    Cluster { machines, clocks: Default::default(), delay: Duration::ZERO }
+    Cluster::of(machines)
 }
 
 fn assert_final(cluster: &Cluster, group: &[usize], blocks: &[Block]) {
@@ -590,10 +715,14 @@ fn within_a_bare_majority_those_that_one_clock_accuses_wait_for_a_fifth_replica(
         cluster.run(&ALL[..4], 10 * SECOND);
         assert!((0..4).all(|id| cluster.evidence(id).is_none()));
         cluster.machines[6] = Machine::one_of(7, 6, Incarnation(99), disk(DiskState::Unknown));
+        cluster.wall_leads[6] = 60 * SECOND;
         cluster.run(&[0, 1, 2, 3, 6], 3 * SECOND);
-        assert!(!cluster.serve(&[0]), "a machine that has rebooted cannot tell");
+        assert!(!cluster.serve(&[0]), "a machine that has rebooted with a wrong clock cannot tell");
         cluster.run(&ALL[..5], 5 * SECOND);
         assert_eq!(cluster.serve(&ALL[..5]), has_jumped);
+        assert!((0..3).all(|id| cluster.status(id).is_in_doubt != has_jumped));
+        cluster.wall_leads[6] = Duration::ZERO;
+        cluster.run(ALL, 10 * SECOND);
         assert!((0..3).all(|id| cluster.evidence(id).is_none() == has_jumped));
     }
 }
@@ -618,11 +747,7 @@ fn a_recovery_round_takes_back_withdrawn_blocks_unless_one_has_a_rival() {
             machine.sync_time = SECOND / 2 * u32::from(id == leader);
             machine
         };
-        let mut cluster = Cluster {
-            machines: (0..7).map(start).collect(),
-            clocks: Default::default(),
-            delay: Duration::ZERO,
-        };
+        let mut cluster = Cluster::of((0..7).map(start).collect());
         cluster.run(ALL, 10 * SECOND);
         assert!(cluster.serve(ALL));
         for Machine { history, .. } in &cluster.machines {

@@ -110,7 +110,10 @@ impl Cluster {
         let clock = self.clock();
         let series = envelope.route.from.incarnation.0 as u32;
         let own_clock = ClockReading { series, raw_ms: clock.raw.as_millis() as u64 };
-        envelope.greeting = Some(Box::new(Greeting { heard: None, own_clock, your_clock: None }));
+        let series = envelope.route.to.incarnation.0 as u32;
+        let your_clock = Some(ClockReading { series, ..own_clock });
+        envelope.greeting =
+            Some(Box::new(Greeting { heard: None, own_clock, your_clock, supplement: None }));
         self.machines[index].replica.handle(clock, Event::Message(envelope));
     }
 

@@ -312,6 +312,17 @@ impl Cluster<'_> {
         if !disputing.is_empty() && reached < needed + disputing.len() {
             return Self::dispute(&disputing);
         }
+        let doubting = self.those(|report| report.is_in_doubt);
+        if !doubting.is_empty() {
+            let names = name_replicas(&doubting);
+            let why =
+                format!("By its peers' clocks, {names} may have been restored from a snapshot.");
+            let way_out = format!(
+                "Start the replicas that are down, and correct any wrong clock. Or run `kestrel vouch \
+                 --config replica.toml` on {names}, but only where you know that the machine was not restored."
+            );
+            return (why, way_out);
+        }
         let held_up = self.those(|report| is_stuck(report) && report.durable < report.ordered);
         if trusted >= needed && trusted < needed + held_up.len() {
             let why = "Blocks are ordered, but too few replicas finish them.".into();

@@ -27,6 +27,7 @@ fn cluster(sketch: &str) -> Reports {
             forgers: Vec::new(),
             only_key: None,
             is_closed_provisionally: false,
+            is_in_doubt: false,
             lacks_boot_marker: false,
             requires_member_certificates: false,
             certificate_ends: None,

@@ -1,0 +1,334 @@
+//! The one rule for a machine that may have been restored, while nothing proves it.
+//!
+//! A *witness* is a peer whose [reading](crate::clocks) of this machine's clock would show any time that this has lost.
+//! The replica is *in doubt* in two cases:
+//!
+//! - A peer's reading shows lost time. The replica then counts in nothing, until a majority's clocks agree with its own.
+//! - It meets a peer that is no witness, such as one that has rebooted. That peer may have first read the clock after
+//!   a restore, so the two count for nothing at each other. This ends once a witness has answered a later heartbeat.
+//!   Wall clocks can also show that no time is missing from such readings: a majority's, or those of all in touch.
+//!
+//! A replica that stays in doubt gives up its boot marker, but only while it hears enough peers to recover without
+//! one. Otherwise it waits for another replica, or for the operator's vouch.
+
+use std::time::Duration;
+
+use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaSet, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    clocks::{ClockReading, Clocks, LOST_TIME_MAX},
+    interface::{Clock, Restored},
+    message::{Greeting, Heartbeat, Standing},
+};
+
+/// How long a doubt gets to end by itself.
+pub(super) const DOUBT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A longer time between two reviews does not count towards that, since the process was not listening.
+const TURN_MAX: Duration = Duration::from_millis(100);
+/// A peer that has answered no heartbeat of this age would not answer a barrier either.
+const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
+
+/// Which peers can bear out this machine's clock. It is saved with the [`Clocks`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witnesses {
+    credits: [Credit; REPLICA_IDS],
+    /// The date less the raw clock, as last seen while no time was missing from that clock.
+    boot_date_ms: Option<i64>,
+}
+
+/// What one peer's reading is worth.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Credit {
+    #[default]
+    Unmet,
+    /// It was a witness, and has lost its reading.
+    Lapsed,
+    /// With the series of its reading.
+    Witness(u32),
+}
+
+impl Credit {
+    fn series(self) -> Option<u32> {
+        if let Self::Witness(series) = self { Some(series) } else { None }
+    }
+}
+
+impl Witnesses {
+    /// What must be assumed of clocks that release 0.3.0 has saved: it counted every peer that it had read.
+    pub(super) fn of(clocks: &Clocks) -> Self {
+        let credit = |index| match clocks.series_of(ReplicaId(index as u8)) {
+            Some(_) => Credit::Witness(clocks.series),
+            None => Credit::Unmet,
+        };
+        Self { credits: std::array::from_fn(credit), boot_date_ms: None }
+    }
+
+    /// Whether the two differ by more than this error of the date.
+    pub(super) fn differs(&self, other: &Self, error_ms_max: u64) -> bool {
+        let dates_differ = match (self.boot_date_ms, other.boot_date_ms) {
+            (Some(one), Some(other)) => one.abs_diff(other) > error_ms_max,
+            (one, other) => one != other,
+        };
+        dates_differ || self.credits != other.credits
+    }
+}
+
+pub(super) struct Doubt {
+    pub(super) witnesses: Witnesses,
+    pub(super) voters: ReplicaSet,
+    /// Whether the replica is believed on what it remembers, unlike an observer or one without a boot marker.
+    pub(super) relies_on_memory: bool,
+    peers: [Peer; REPLICA_IDS],
+    accusation: Option<Accusation>,
+    /// For how long it has been in doubt, and for how much of that it could have recovered.
+    waited: Duration,
+    spurned: Duration,
+    reviewed_at: Duration,
+}
+
+/// What the peer's present incarnation has said.
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// Its clock in its latest greeting.
+    raw_ms: Option<u64>,
+    /// The latest heartbeat of this process that it has repeated.
+    answered: Option<Duration>,
+    /// Whether it is trusted and not in doubt.
+    is_sound: bool,
+    /// Its reading, until that is borne out.
+    unproven: Option<Unproven>,
+}
+
+#[derive(Clone, Copy)]
+struct Unproven {
+    /// When the peer first showed it.
+    since: Duration,
+    series: u32,
+    /// Whether no time is missing from it, by that peer's wall clock.
+    is_dated: bool,
+}
+
+struct Accusation {
+    since: Duration,
+    lost: Duration,
+    /// None of them can take it back.
+    accusers: ReplicaSet,
+    agreeing: ReplicaSet,
+}
+
+impl Doubt {
+    pub(super) fn new(witnesses: Witnesses, voters: ReplicaSet) -> Self {
+        let (peers, accusation, waited, spurned, reviewed_at) = Default::default();
+        let relies_on_memory = true;
+        Self {
+            witnesses,
+            voters,
+            relies_on_memory,
+            peers,
+            accusation,
+            waited,
+            spurned,
+            reviewed_at,
+        }
+    }
+
+    pub(super) fn is_accused(&self) -> bool {
+        self.accusation.is_some()
+    }
+
+    pub(super) fn is_accuser(&self, peer: ReplicaId) -> bool {
+        self.accusation.as_ref().is_some_and(|it| it.accusers.contains(peer))
+    }
+
+    /// Whether the peer and this replica may be counted together, unless this one is accused.
+    pub(super) fn knows(&self, peer: ReplicaId) -> bool {
+        self.credit(peer).series().is_some() || !self.voters.contains(peer) || self.is_fresh()
+    }
+
+    pub(super) fn is_in_doubt(&self, now: Duration) -> bool {
+        self.since(now).is_some()
+    }
+
+    /// Why it is in doubt, once that has lasted for too long to end by itself.
+    pub(super) fn lasting(&self) -> Option<Restored> {
+        (self.waited >= DOUBT_TIMEOUT).then(|| self.cause())
+    }
+
+    pub(super) fn on_new_incarnation(&mut self, peer: ReplicaId) {
+        self.peers[peer.index()] = Peer::default();
+    }
+
+    /// The peer's clock is in a new series, so it may have lost its reading and taken another.
+    pub(super) fn lapse(&mut self, peer: ReplicaId) {
+        self.peers[peer.index()].unproven = None;
+        let has_lapsed = self.relies_on_memory && self.credit(peer) != Credit::Unmet;
+        self.witnesses.credits[peer.index()] =
+            if has_lapsed { Credit::Lapsed } else { Credit::Unmet };
+    }
+
+    /// Takes a voter's greeting, which arrives when this machine's clock says `own`.
+    pub(super) fn hear(
+        &mut self,
+        from: ReplicaId,
+        (greeting, heartbeat): (&Greeting, Option<&Heartbeat>),
+        own: ClockReading,
+        clock: Clock,
+    ) {
+        let (known, peer) = (self.credit(from).series(), &mut self.peers[from.index()]);
+        let (raw_ms, answered) = (Some(greeting.own_clock.raw_ms), greeting.latest_heard());
+        let is_late = raw_ms <= peer.raw_ms;
+        (peer.raw_ms, peer.answered) = (peer.raw_ms.max(raw_ms), peer.answered.max(answered));
+        if let Some(heartbeat) = heartbeat {
+            let is_in_doubt = greeting.supplement.as_ref().is_some_and(|it| it.is_in_doubt);
+            peer.is_sound = heartbeat.standing != Standing::Recovering && !is_in_doubt;
+        }
+        // A reading stays good in the next series, unless it was the reason for that series.
+        let is_good = |it: &ClockReading| it.series == own.series || Some(it.series) == known;
+        let Some(reading) = greeting.your_clock.filter(is_good) else {
+            return if !is_late {
+                self.lapse(from)
+            };
+        };
+        if let Some(lost) = own.lost_against(ClockReading { series: own.series, ..reading }) {
+            let (since, (accusers, agreeing)) = (clock.monotonic, Default::default());
+            let it = self.accusation.get_or_insert(Accusation { since, lost, accusers, agreeing });
+            (it.accusers, it.agreeing) = (it.accusers.with(from), it.agreeing.without(from));
+            return;
+        }
+        let boot_date = heartbeat.map(|it| boot_date_ms(it.time.wall, reading.raw_ms));
+        let is_dated = agree(boot_date, self.witnesses.boot_date_ms);
+        let is_witness = self.knows(from);
+        match &mut self.accusation {
+            Some(it) if answered < Some(it.since) || it.accusers.contains(from) => {}
+            Some(it) => it.agreeing.set(from, it.agreeing.contains(from) || is_witness || is_dated),
+            None if is_witness => {
+                let own_boot_date = Some(boot_date_ms(clock.wall, own.raw_ms));
+                if agree(boot_date, own_boot_date) {
+                    self.witnesses.boot_date_ms = own_boot_date;
+                }
+                self.witnesses.credits[from.index()] = Credit::Witness(reading.series);
+                self.promote(|it| answered > Some(it.since));
+            }
+            None => {
+                let first = Unproven { since: clock.monotonic, series: own.series, is_dated };
+                let unproven = self.peers[from.index()].unproven.get_or_insert(first);
+                if heartbeat.is_some() {
+                    unproven.is_dated = is_dated;
+                }
+                let dated = self.strangers(clock.monotonic).filter(|it| it.is_dated).count();
+                if dated + 1 >= self.voters.quorum() {
+                    self.promote(|it| it.is_dated);
+                }
+            }
+        }
+    }
+
+    /// Ends an accusation that a majority contradicts. The clock must then begin the series after this one.
+    pub(super) fn acquits(&mut self, series: u32) -> bool {
+        let (voters, quorum) = (self.voters, self.voters.quorum());
+        let is_over = |it: &mut Accusation| count(it.agreeing, voters) + 1 >= quorum;
+        let Some(Accusation { agreeing, .. }) = self.accusation.take_if(is_over) else {
+            return false;
+        };
+        ReplicaSet::first(REPLICA_IDS).iter().for_each(|peer| self.lapse(peer));
+        agreeing.iter().for_each(|it| self.witnesses.credits[it.index()] = Credit::Witness(series));
+        (self.waited, self.spurned) = Default::default();
+        true
+    }
+
+    /// The operator says that the machine was not restored. The clock must then begin another series.
+    pub(super) fn on_vouch(&mut self) {
+        *self = Self {
+            relies_on_memory: self.relies_on_memory,
+            ..Self::new(Witnesses::default(), self.voters)
+        };
+    }
+
+    /// Runs at every heartbeat, and fails if the replica should give up its boot marker.
+    pub(super) fn review(&mut self, clock: Clock) -> Result<(), Restored> {
+        let now = clock.monotonic;
+        let turn = (now - std::mem::replace(&mut self.reviewed_at, now)).min(TURN_MAX);
+        if self.is_fresh() && !self.is_accused() {
+            self.witnesses.boot_date_ms =
+                Some(boot_date_ms(clock.wall, clock.raw.as_millis() as u64));
+        }
+        // The others have had their time to speak, and a replica may reach no more than one.
+        if self.waited + turn >= DOUBT_TIMEOUT
+            && !self.is_accused()
+            && self.strangers(now).all(|it| it.is_dated)
+        {
+            self.promote(|it| it.is_dated);
+        }
+        let Some(since) = self.since(now) else {
+            (self.waited, self.spurned) = Default::default();
+            return Ok(());
+        };
+        self.waited += turn;
+        let has_spoken = |id: &ReplicaId| {
+            self.is_in_touch(*id, now) && self.peers[id.index()].answered > Some(since)
+        };
+        let spoken = ReplicaSet::from_iter(self.voters.iter().filter(has_spoken));
+        let sound = spoken.iter().filter(|id| self.peers[id.index()].is_sound).count();
+        if sound < self.voters.quorum() && spoken.len() + 1 < self.voters.len() {
+            return Ok(());
+        }
+        self.spurned += turn;
+        let accusers = self.accusation.as_ref().map_or(0, |it| count(it.accusers, self.voters));
+        let is_hopeless = self.voters.len() - accusers < self.voters.quorum();
+        if is_hopeless || self.spurned >= DOUBT_TIMEOUT { Err(self.cause()) } else { Ok(()) }
+    }
+
+    fn cause(&self) -> Restored {
+        self.accusation.as_ref().map_or(Restored::NoWitness, |it| Restored::LostTime(it.lost))
+    }
+
+    /// When the present doubt began.
+    fn since(&self, now: Duration) -> Option<Duration> {
+        let met = || self.strangers(now).map(|it| it.since).min();
+        self.accusation.as_ref().map(|it| it.since).or_else(met)
+    }
+
+    /// The readings of the peers in touch that are no witnesses.
+    fn strangers(&self, now: Duration) -> impl Iterator<Item = Unproven> {
+        let unproven = move |id: ReplicaId| {
+            self.peers[id.index()].unproven.filter(|_| self.is_in_touch(id, now) && !self.knows(id))
+        };
+        self.voters.iter().filter_map(unproven)
+    }
+
+    fn is_in_touch(&self, peer: ReplicaId, now: Duration) -> bool {
+        self.peers[peer.index()].answered.is_some_and(|at| now < at + ANSWER_AGE_MAX)
+    }
+
+    fn credit(&self, peer: ReplicaId) -> Credit {
+        self.witnesses.credits[peer.index()]
+    }
+
+    /// Whether no voter has counted on its memory yet, so that it has nothing to account for.
+    fn is_fresh(&self) -> bool {
+        !self.relies_on_memory || self.voters.iter().all(|id| self.credit(id) == Credit::Unmet)
+    }
+
+    /// Makes witnesses of the peers whose readings are now borne out.
+    fn promote(&mut self, is_borne_out: impl Fn(&Unproven) -> bool) {
+        for (peer, credit) in self.peers.iter_mut().zip(&mut self.witnesses.credits) {
+            if let Some(reading) = peer.unproven.take_if(|it| is_borne_out(it)) {
+                *credit = Credit::Witness(reading.series);
+            }
+        }
+    }
+}
+
+fn count(some: ReplicaSet, voters: ReplicaSet) -> usize {
+    some.iter().filter(|id| voters.contains(*id)).count()
+}
+
+/// The date at which a raw clock said zero, if it has lost no time. Lost time makes it later.
+fn boot_date_ms(wall: Timestamp, raw_ms: u64) -> i64 {
+    ((wall.0 / 1000) as i64).saturating_sub_unsigned(raw_ms)
+}
+
+fn agree(one_ms: Option<i64>, other_ms: Option<i64>) -> bool {
+    one_ms.zip(other_ms).is_some_and(|(a, b)| Duration::from_millis(a.abs_diff(b)) <= LOST_TIME_MAX)
+}
