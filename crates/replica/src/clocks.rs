@@ -13,6 +13,9 @@ pub(crate) const LOST_TIME_MAX: Duration = Duration::from_millis(500);
 /// Two clocks drift apart by one part in this many at most. Each may be off by 200 parts in a million.
 pub(crate) const DRIFT_DIVISOR: u64 = 2000;
 
+/// A boot begins at a random series, and takes the next after each doubt. Those this close are taken for one boot's.
+pub(crate) const SERIES_PER_BOOT: u32 = 256;
+
 /// A value of one machine's raw monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReading {
@@ -35,6 +38,11 @@ pub struct Clocks {
 }
 
 impl ClockReading {
+    /// Whether that series is this one, or one that the same boot has begun since. A restore brings back an earlier one.
+    pub(crate) fn precedes_or_shares(self, series: u32) -> bool {
+        series.wrapping_sub(self.series) < SERIES_PER_BOOT
+    }
+
     /// By how much this is behind `expected`, if that is more than is allowed.
     pub(crate) fn lost_against(self, expected: Self) -> Option<Duration> {
         let lost = Duration::from_millis(expected.raw_ms.saturating_sub(self.raw_ms));

@@ -7,6 +7,9 @@
 //! - It meets a peer that is no witness, such as one that has rebooted. That peer may have first read the clock after
 //!   a restore, so the two count for nothing at each other. This ends once a witness has answered a later heartbeat.
 //!   Wall clocks can also show that no time is missing from such readings: a majority's, or those of all in touch.
+//!   This machine's own must agree too, since its correction may be the only sign of a restore.
+//!
+//! An observer and the voters read each other's clocks too, so that they are witnesses when it is promoted.
 //!
 //! A replica that stays in doubt gives up its boot marker, but only while it hears enough peers to recover without
 //! one. Otherwise it waits for another replica, or for the operator's vouch.
@@ -77,7 +80,7 @@ impl Witnesses {
 pub(super) struct Doubt {
     pub(super) witnesses: Witnesses,
     pub(super) voters: ReplicaSet,
-    /// Whether the replica is believed on what it remembers, unlike an observer or one without a boot marker.
+    /// Whether the replica is believed on what it remembers, unlike one that recovers without a boot marker.
     pub(super) relies_on_memory: bool,
     peers: [Peer; REPLICA_IDS],
     accusation: Option<Accusation>,
@@ -175,7 +178,7 @@ impl Doubt {
         own: ClockReading,
         clock: Clock,
     ) {
-        let (known, peer) = (self.credit(from).series(), &mut self.peers[from.index()]);
+        let peer = &mut self.peers[from.index()];
         let (raw_ms, answered) = (Some(greeting.own_clock.raw_ms), greeting.latest_heard());
         let is_late = raw_ms <= peer.raw_ms;
         (peer.raw_ms, peer.answered) = (peer.raw_ms.max(raw_ms), peer.answered.max(answered));
@@ -183,9 +186,7 @@ impl Doubt {
             let is_in_doubt = greeting.supplement.as_ref().is_some_and(|it| it.is_in_doubt);
             peer.is_sound = heartbeat.standing != Standing::Recovering && !is_in_doubt;
         }
-        // A reading stays good in the next series, unless it was the reason for that series.
-        let is_good = |it: &ClockReading| it.series == own.series || Some(it.series) == known;
-        let Some(reading) = greeting.your_clock.filter(is_good) else {
+        let Some(reading) = self.comparable(from, greeting, own) else {
             return if !is_late {
                 self.lapse(from)
             };
@@ -197,13 +198,14 @@ impl Doubt {
             return;
         }
         let boot_date = heartbeat.map(|it| boot_date_ms(it.time.wall, reading.raw_ms));
-        let is_dated = agree(boot_date, self.witnesses.boot_date_ms);
+        let own_boot_date = Some(boot_date_ms(clock.wall, own.raw_ms));
+        let is_dated =
+            [boot_date, own_boot_date].iter().all(|it| agree(*it, self.witnesses.boot_date_ms));
         let is_witness = self.knows(from);
         match &mut self.accusation {
             Some(it) if answered < Some(it.since) || it.accusers.contains(from) => {}
             Some(it) => it.agreeing.set(from, it.agreeing.contains(from) || is_witness || is_dated),
             None if is_witness => {
-                let own_boot_date = Some(boot_date_ms(clock.wall, own.raw_ms));
                 if agree(boot_date, own_boot_date) {
                     self.witnesses.boot_date_ms = own_boot_date;
                 }
@@ -222,6 +224,48 @@ impl Doubt {
                 }
             }
         }
+    }
+
+    /// The peer's reading, if it can be held against this machine's clock. One that was borne out stays good in the next series.
+    fn comparable(
+        &self,
+        from: ReplicaId,
+        it: &Greeting,
+        own: ClockReading,
+    ) -> Option<ClockReading> {
+        let known = self.credit(from).series();
+        it.your_clock.filter(|it| own.precedes_or_shares(it.series) || Some(it.series) == known)
+    }
+
+    /// Takes a greeting that has an observer at one end. It accuses nobody, but returns whether it shows lost time.
+    pub(super) fn hear_outside(
+        &mut self,
+        from: ReplicaId,
+        greeting: &Greeting,
+        own: ClockReading,
+        now: Duration,
+    ) -> bool {
+        let reading = greeting.your_clock.filter(|it| it.series == own.series);
+        let shows_loss = reading.is_some_and(|it| own.lost_against(it).is_some());
+        if reading.is_none() || shows_loss {
+            self.lapse(from);
+        } else if !self.is_accused() {
+            let first = Unproven { since: now, series: own.series, is_dated: false };
+            self.peers[from.index()].unproven.get_or_insert(first);
+        }
+        shows_loss
+    }
+
+    /// This observer has found that its epoch was still open at that time, so it had then forgotten no vote.
+    pub(super) fn on_current(&mut self, at: Duration, boot_date_ms: i64) {
+        self.witnesses.boot_date_ms = Some(boot_date_ms);
+        self.promote(|it| it.since < at);
+    }
+
+    /// This observer gives up all readings, in both directions.
+    pub(super) fn start_over(&mut self) {
+        ReplicaSet::first(REPLICA_IDS).iter().for_each(|peer| self.lapse(peer));
+        self.accusation = None;
     }
 
     /// Ends an accusation that a majority contradicts. The clock must then begin the series after this one.
@@ -252,6 +296,10 @@ impl Doubt {
         if self.is_fresh() && !self.is_accused() {
             self.witnesses.boot_date_ms =
                 Some(boot_date_ms(clock.wall, clock.raw.as_millis() as u64));
+        }
+        // Nobody could bear out the clock of a sole voter.
+        if self.voters.len() == 1 {
+            self.promote(|_| true);
         }
         // The others have had their time to speak, and a replica may reach no more than one.
         if self.waited + turn >= DOUBT_TIMEOUT
@@ -305,9 +353,9 @@ impl Doubt {
         self.witnesses.credits[peer.index()]
     }
 
-    /// Whether no voter has counted on its memory yet, so that it has nothing to account for.
+    /// Whether nobody has counted on its memory yet, so that it has nothing to account for.
     fn is_fresh(&self) -> bool {
-        !self.relies_on_memory || self.voters.iter().all(|id| self.credit(id) == Credit::Unmet)
+        !self.relies_on_memory || self.witnesses.credits.iter().all(|it| *it == Credit::Unmet)
     }
 
     /// Makes witnesses of the peers whose readings are now borne out.
@@ -325,7 +373,7 @@ fn count(some: ReplicaSet, voters: ReplicaSet) -> usize {
 }
 
 /// The date at which a raw clock said zero, if it has lost no time. Lost time makes it later.
-fn boot_date_ms(wall: Timestamp, raw_ms: u64) -> i64 {
+pub(super) fn boot_date_ms(wall: Timestamp, raw_ms: u64) -> i64 {
     ((wall.0 / 1000) as i64).saturating_sub_unsigned(raw_ms)
 }
 

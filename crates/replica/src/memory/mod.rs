@@ -15,15 +15,17 @@
 
 mod doubt;
 mod heard;
+mod observers;
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet};
+use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet};
 
 pub use self::doubt::Witnesses;
 use self::{
     doubt::{DOUBT_TIMEOUT, Doubt},
     heard::Heard,
+    observers::Observing,
 };
 use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
@@ -50,6 +52,7 @@ pub(crate) struct MemoryCheck {
     /// that they were released.
     peers: ReplicaMap<Peer>,
     doubt: Doubt,
+    observing: Observing,
 }
 
 #[derive(Default)]
@@ -93,7 +96,14 @@ impl MemoryCheck {
     pub(crate) fn new(clocks: Clocks, witnesses: Option<Witnesses>, voters: ReplicaSet) -> Self {
         let peers = voters.map(|_| Peer::default());
         let doubt = Doubt::new(witnesses.unwrap_or_else(|| Witnesses::of(&clocks)), voters);
-        Self { clocks, saved: None, sent: VecDeque::new(), peers, doubt }
+        Self {
+            clocks,
+            saved: None,
+            sent: VecDeque::new(),
+            peers,
+            doubt,
+            observing: Observing::default(),
+        }
     }
 
     /// Says whether the replica is believed on what it remembers.
@@ -243,10 +253,14 @@ impl MemoryCheck {
         }
         self.sent.push_back(clock.monotonic);
         self.doubt.review(clock)?;
-        Ok(self.is_save_due(clock).then(|| {
+        Ok(self.take_unsaved(clock))
+    }
+
+    fn take_unsaved(&mut self, clock: Clock) -> Option<(Clocks, Witnesses)> {
+        self.is_save_due(clock).then(|| {
             self.saved = Some((self.clocks, self.doubt.witnesses, clock.monotonic));
             (self.clocks, self.doubt.witnesses)
-        }))
+        })
     }
 
     /// Whether a peer has accused it of having lost time.
@@ -283,12 +297,7 @@ impl MemoryCheck {
         if greeting.repeated().any(|sent| self.never_sent(sent)) {
             return Err(Restored::Heartbeat(from));
         }
-        // A machine that has only dealt with a doubt begins the very next series, and a late message has the last.
-        let is_far = |old: u32| greeting.own_clock.series.wrapping_sub(old).wrapping_add(1) > 2;
-        if self.clocks.series_of(from).is_some_and(is_far) {
-            self.doubt.lapse(from);
-            self.peers.get_mut(from).into_iter().for_each(|peer| peer.has_rebooted = true);
-        }
+        self.note_series(from, greeting.own_clock.series);
         if self.doubt.voters.contains(from) {
             let heartbeat = if let Message::Heartbeat(it) = message { Some(&**it) } else { None };
             self.doubt.hear(from, (greeting, heartbeat), self.clocks.own(clock.raw), clock);
@@ -299,6 +308,26 @@ impl MemoryCheck {
         Ok(())
     }
 
+    fn note_series(&mut self, from: ReplicaId, series: u32) {
+        // A machine that has only dealt with a doubt begins the very next series, and a late message has the last.
+        let is_far = |old: u32| series.wrapping_sub(old).wrapping_add(1) > 2;
+        if self.clocks.series_of(from).is_some_and(is_far) {
+            self.doubt.lapse(from);
+            self.peers.get_mut(from).into_iter().for_each(|peer| peer.has_rebooted = true);
+        }
+    }
+
+    /// The least that this reading could say, going by the last one, if the two can be compared.
+    fn expected(
+        &self,
+        from: ReplicaId,
+        reading: ClockReading,
+        raw: Duration,
+    ) -> Option<ClockReading> {
+        let least = self.clocks.least(from, raw).filter(|it| reading.precedes_or_shares(it.series));
+        least.map(|it| ClockReading { series: reading.series, ..it })
+    }
+
     /// The times are in nanoseconds, so two runs from one snapshot have no more than a few in common.
     fn never_sent(&self, heartbeat: Duration) -> bool {
         self.sent.front() <= Some(&heartbeat) && self.sent.binary_search(&heartbeat).is_err()
@@ -307,11 +336,11 @@ impl MemoryCheck {
     /// An old reading that accuses a challenged peer is the evidence against it, so it stays until that has answered.
     fn note_clock(&mut self, from: ReplicaId, reading: ClockReading, clock: Clock) {
         let Clock { monotonic: now, raw, .. } = clock;
+        let least = self.expected(from, reading, raw);
         let (peer, most) = (&mut self.peers[from], self.clocks.most(from, raw));
         if most.is_some_and(|most| most.lost_against(reading).is_some()) {
             peer.ahead_at = Some(now);
         }
-        let least = self.clocks.least(from, raw).filter(|least| least.series == reading.series);
         let is_in_time = least.is_some_and(|least| reading.lost_against(least).is_none());
         if is_in_time && peer.answered >= Some(peer.linked_at) {
             peer.answered = Some(now);
@@ -338,7 +367,7 @@ impl MemoryCheck {
         let error_ms_max = if is_interval_over { SAVED_ERROR_MS_MAX } else { u64::MAX };
         saved.series != self.clocks.series
             || witnesses.differs(&self.doubt.witnesses, error_ms_max)
-            || self.peers.ids().iter().any(has_changed)
+            || ReplicaSet::first(REPLICA_IDS).iter().any(has_changed)
     }
 }
 

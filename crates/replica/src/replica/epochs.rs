@@ -125,7 +125,7 @@ impl Replica {
             return self.halt(Halt::Restored(evidence));
         }
         if let Message::Handovers(all) = message
-            && !self.memory.is_accused()
+            && (!self.memory.is_accused() || !self.is_voter())
         {
             self.learn_handovers(all, Some(from));
         }

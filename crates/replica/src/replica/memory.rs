@@ -4,7 +4,9 @@ use kestrel_types::{DiskState, Height};
 
 use super::Replica;
 use crate::{
+    clocks::Clocks,
     interface::{Command, Halt, LogJob, Notice},
+    memory::Witnesses,
     message::{Envelope, Message, RecoveryRound},
 };
 
@@ -32,7 +34,7 @@ impl Replica {
     fn note_reliance_on_memory(&mut self) {
         let is_recovering = self.mode.recovery_mut().is_some_and(|it| !it.is_decided());
         let is_believed = !is_recovering || self.disks.disk_state() == DiskState::Current;
-        self.memory.set_relies_on_memory(is_believed && self.is_voter());
+        self.memory.set_relies_on_memory(is_believed);
     }
 
     /// Adds the greeting to a message that needs one. Returns whether the message may be sent.
@@ -44,6 +46,9 @@ impl Replica {
             present.is_none() && self.epochs.former_peers.get(to.replica) == Some(&to.incarnation);
         if matches!(message, Message::Handovers(_)) || is_peer && self.mode.observer().is_none() {
             *greeting = self.memory.greeting((to, is_peer || was_peer), message, self.shell.clock);
+        }
+        if matches!(message, Message::Survey(_)) {
+            *greeting = Some(self.memory.outside_greeting(to.replica, self.shell.clock));
         }
         if let Message::Heartbeat(heartbeat) = message
             && !self.memory.counts(to.replica)
@@ -83,14 +88,22 @@ impl Replica {
         self.shell.commands.push(Command::Log(LogJob::GiveUpAbove(rival.previous())));
     }
 
+    pub(super) fn remember_survey(&mut self) {
+        self.note_reliance_on_memory();
+        let current_at = self.current_at().filter(|_| !self.is_between_epochs());
+        let to_save = self.memory.on_surveys_sent(current_at, self.shell.clock);
+        self.save_clocks(to_save);
+    }
+
+    fn save_clocks(&mut self, it: Option<(Clocks, Witnesses)>) {
+        self.shell.commands.extend(it.map(|it| Command::Log(LogJob::SaveClocks(Box::new(it)))));
+    }
+
     pub(super) fn remember_heartbeat(&mut self) {
         self.note_reliance_on_memory();
         let had_lasted = self.memory.lasting_doubt().is_some();
         match self.memory.on_heartbeats_sent(self.shell.clock) {
-            Ok(to_save) => {
-                let job = to_save.map(|it| Command::Log(LogJob::SaveClocks(Box::new(it))));
-                self.shell.commands.extend(job);
-            }
+            Ok(to_save) => self.save_clocks(to_save),
             Err(evidence) => return self.halt(Halt::Restored(evidence)),
         }
         if let Some(cause) = self.memory.lasting_doubt().filter(|_| !had_lasted) {

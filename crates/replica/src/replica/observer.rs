@@ -11,7 +11,7 @@ use super::Replica;
 use crate::{
     catch_up::CatchUp,
     interface::{CallId, Halt, Notice},
-    message::{Envelope, Heartbeat, Message, Route, Survey},
+    message::{Envelope, Greeting, Heartbeat, Message, Route, Survey},
     mode::Mode,
     observer::{self, Observer, SURVEYS_PER_HEARTBEAT},
     peers::Screened,
@@ -57,8 +57,17 @@ impl Replica {
             return self.on_strangers_message(envelope);
         }
         match self.shell.peers.screen(envelope, &mut self.shell.commands) {
-            Screened::Current(Envelope { message, .. }) if is_synced => match message {
-                Message::Heartbeat(heartbeat) => self.on_answer(route.from.replica, *heartbeat),
+            Screened::Current(Envelope { message, greeting, .. }) if is_synced => match message {
+                Message::Heartbeat(heartbeat) => {
+                    let (from, voters) = (route.from.replica, self.shell.peers.voters());
+                    if let Some(greeting) = greeting.filter(|_| heartbeat.is_answer)
+                        && voters.contains(from)
+                        && !self.is_voter()
+                    {
+                        self.memory.on_survey_answered(from, &greeting, self.shell.clock);
+                    }
+                    self.on_answer(from, *heartbeat)
+                }
                 message if message.is_bulk() || matches!(message, Message::Pull(..)) => {
                     self.dispatch(route, message)
                 }
@@ -74,10 +83,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_survey(&mut self, route: Route, survey: Survey) {
+    pub(super) fn on_survey(&mut self, route: Route, survey: Survey, greeting: Option<&Greeting>) {
         let Survey { sent, raw_ms, wants_block_above, wants_seal, ready } = survey;
         self.ledger_clock.note_reading(route.from.replica, raw_ms, self.shell.clock);
         let back = self.shell.peers.route_to(route.from);
+        let from = route.from.replica;
+        if let Some(greeting) = greeting.filter(|_| route.reversed() == back)
+            && self.is_voter()
+            && !self.shell.peers.voters().contains(from)
+        {
+            self.memory.hear_outside(from, greeting, self.shell.clock);
+        }
         wants_seal.into_iter().for_each(|at_least| self.on_want_seal(at_least));
         let (now, header) = (self.shell.clock.monotonic, self.log.chain().final_header());
         let Some(heartbeat) = &self.last_heartbeat else { return };
@@ -93,7 +109,9 @@ impl Replica {
             final_requests: header.requests_total,
             ..heartbeat.clone()
         };
-        self.to_observers.push(back.carry(Message::Heartbeat(Box::new(heartbeat))));
+        let greeting = greeting.map(|_| self.memory.outside_greeting(from, self.shell.clock));
+        let answer = back.carry(Message::Heartbeat(Box::new(heartbeat)));
+        self.to_observers.push(Envelope { greeting, ..answer });
         if route.reversed() == back {
             self.surveyors.note(route.from.replica, ready.map(|it| *it), now);
         }
@@ -217,6 +235,7 @@ impl Replica {
             }
             self.shell.commands.push(peers.send_or_challenge(peer, |_| Message::Survey(survey)));
         }
+        self.remember_survey();
     }
 
     /// The final state includes all that was acknowledged to anyone before this.

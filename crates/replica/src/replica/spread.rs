@@ -10,7 +10,7 @@ impl Replica {
     pub(super) fn receive(&mut self, envelope: Envelope) {
         let Some(envelope) = self.screen_epoch(envelope) else { return };
         if let Message::Survey(survey) = envelope.message {
-            return self.on_survey(envelope.route, survey);
+            return self.on_survey(envelope.route, survey, envelope.greeting.as_deref());
         }
         // A newcomer pulls the closing block before the voters have challenged it as one of their own.
         let (route, peers) = (envelope.route, &self.shell.peers);

@@ -80,11 +80,9 @@ impl Cluster {
     fn deliver(&mut self, envelope: &Envelope) {
         let ends = [envelope.route.from, envelope.route.to].map(|it| it.replica.index());
         let version = if ends.iter().any(|id| self.of_wire_5.contains(id)) { 5 } else { 6 };
-        if envelope.message.wire_version() <= version {
-            let mut bytes = Vec::new();
-            envelope.encode_into(version, &mut bytes);
-            self.tell(ends[1], Event::Message(Envelope::decode(&bytes).unwrap()));
-        }
+        let mut bytes = Vec::new();
+        envelope.encode_into(version, &mut bytes);
+        self.tell(ends[1], Event::Message(Envelope::decode(&bytes).unwrap()));
     }
 
     /// Only the clocks of these machines move.
@@ -699,7 +697,7 @@ fn a_leader_that_starts_with_a_rival_of_a_closing_block_finds_that_out() {
             machine
         };
         let machines = (0..7).map(start).collect();
-        let mut cluster = Cluster { machines, clocks: Default::default(), delay: Duration::ZERO };
+        let mut cluster = Cluster::of(machines);
         cluster.run(ALL, 5 * SECOND);
         assert_eq!(cluster.evidence(0), has_rival.then_some(Restored::Block(Height(2))));
         assert_eq!(cluster.serve(ALL), !has_rival, "a recovery round needs them all");
