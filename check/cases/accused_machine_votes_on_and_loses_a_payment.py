@@ -63,7 +63,7 @@ site.running[3] = snapshot
 site.signal(signal.SIGCONT, 3)
 
 posts = []
-while "its clock has lost" not in (site.home / "3.log").read_text():
+while "restored from a snapshot" not in (site.home / "3.log").read_text():
     assert len(posts) < 300, "no peer could tell"
     posts.append(site.post_in_background(4, transfer(101, 205, 5, client=1, seq=2)))
     time.sleep(0.2)

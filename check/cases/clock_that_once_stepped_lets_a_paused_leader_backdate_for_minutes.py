@@ -25,7 +25,7 @@ with site.paused(leader):
     time.sleep(PAUSE_S)
     site.clocks[leader][RAW] = site.clocks[leader][WALL] = -PAUSE_S * 1000
 time.sleep(10)
-if "the replica restarts" in (site.home / f"{leader}.log").read_text():
+if "its clock has lost" in (site.home / f"{leader}.log").read_text():
     print("The paused machine has restarted.")
     site.start_with_clocks(down)
 assert site.ready(*site.running)

@@ -1,25 +1,20 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """A replica's process is down. A peer moves to a new host, which booted half a minute before, and whose wall clock is 3
 s ahead of the old one's. The third replica is down too.
 
-Promised (docs/runbooks.md): "wrong wall clocks cause no restart".
-What happens: the sound replica gives up its boot marker, and the ledger stalls.
-Cause: `Meeting::least` (replica/src/uptimes.rs) believes the wall clock if the uptime exceeds it by under a minute.
-With --control the clocks agree.
+Promised (docs/guarantees.md): the sound replica sees just what it would after a restore that lost 3 s, so it waits and
+`kestrel status` says why. It keeps its boot marker, and the two settle once that clock is right, with no vouch for it.
+With --vouch the operator vouches for it instead. With --control the clocks agree.
 """
 
 import contextlib
-import functools
 import http.client
-import os
 import sys
 import time
 
 from known_kit import IS_CONTROL, RAW, WALL, Site, transfer, until, verdict
 
 site = Site(replicas=3)
-if "--previous" in sys.argv:
-    site.start = functools.partial(site.start, program=os.environ["KESTREL_0_2"])
 site.start_with_clocks(0, 1, 2)
 site.bootstrap()
 assert site.pay(0, 1, 1)["verdict"] == "settled"
@@ -34,8 +29,8 @@ until("the vouch", lambda: site.cli("vouch", *settings)[0] == 0)
 site.start_with_clocks(0)
 
 
-def has_restarted():
-    return "its clock has lost" in (site.home / "0.log").read_text()
+def has_logged(text):
+    return text in (site.home / "0.log").read_text()
 
 
 def settles():
@@ -43,6 +38,14 @@ def settles():
         return site.call(0, "/v1/transfers", transfer(101, 205, 1, client=1, seq=2), 1).get("verdict") == "settled"
 
 
-until("a payment or a restart", lambda: has_restarted() or settles())
-print("It serves:", site.ready(0, seconds=10), site.status().get("summary"))
-verdict(has_restarted() and "a replica that was never paused has given up its boot marker for lost time")
+until("a payment or a doubt", lambda: has_logged("restored from a snapshot") or settles())
+assert has_logged("restored from a snapshot") != IS_CONTROL
+if not IS_CONTROL:
+    until("the diagnosis", lambda: "may have been restored" in site.status().get("summary", ""))
+if "--vouch" in sys.argv:
+    own = ["--config", site.dir / "replica-0/replica.toml", "--set", f'witness_dir="{site.memory}/a0"']
+    assert site.cli("vouch", *own)[0] == 0
+else:
+    site.clocks[1][WALL] = 0
+until("a payment or a restart", lambda: has_logged("the replica restarts") or settles())
+verdict(has_logged("the replica restarts") and "a replica that was never paused has given up its boot marker")

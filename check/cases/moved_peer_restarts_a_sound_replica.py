@@ -23,8 +23,8 @@ settings = ["--config", site.dir / "replica-1/replica.toml", "--set", f'witness_
 until("the vouch", lambda: site.cli("vouch", *settings)[0] == 0)
 
 
-def has_restarted():
-    return "its clock has lost" in (site.home / "0.log").read_text()
+def has_doubted():
+    return "restored from a snapshot" in (site.home / "0.log").read_text()
 
 
 def settles():
@@ -32,5 +32,5 @@ def settles():
         return site.call(0, "/v1/transfers", transfer(101, 205, 1, client=1, seq=2), 1).get("verdict") == "settled"
 
 
-until("a payment or a restart", lambda: has_restarted() or settles())
-verdict(has_restarted() and "a replica that was never paused has restarted for lost time")
+until("a payment or a doubt", lambda: has_doubted() or settles())
+verdict(has_doubted() and "a replica that was never paused has restarted for lost time")

@@ -37,6 +37,6 @@ def settles():
 
 has_settled = any(settles() for _ in range(30))
 print(site.status().get("summary"))
-has_restarted = "its clock has lost" in (site.home / "3.log").read_text()
-assert has_settled or has_restarted
-verdict(has_restarted and f"a sound replica restarted, and the ledger {'settles' if has_settled else 'stalls'}")
+has_doubted = "restored from a snapshot" in (site.home / "3.log").read_text()
+assert has_settled or has_doubted
+verdict(has_doubted and f"a sound replica restarted, and the ledger {'settles' if has_settled else 'stalls'}")

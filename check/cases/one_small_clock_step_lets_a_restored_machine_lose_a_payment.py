@@ -44,7 +44,7 @@ site.clocks[restored][RAW] = -int((time.monotonic() - saved_at) * 1000)  # A tim
 site.signal(signal.SIGCONT, witness)
 site.start_with_clocks(restored)
 if not site.ready(restored, witness, seconds=20):
-    assert "its clock has lost" in (site.home / f"{restored}.log").read_text()
+    assert "restored from a snapshot" in (site.home / f"{restored}.log").read_text()
     site.start_with_clocks(leader)
     assert site.ready(0, 1, 2)
 found = site.balance(witness)

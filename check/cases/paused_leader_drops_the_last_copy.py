@@ -53,7 +53,7 @@ def strike(has_old_copy: bool) -> tuple[Cluster, int, int]:
     with open(cluster.home / f"lost-{leader}", "r+b") as file:
         file.write(struct.pack("l", 2))
     cluster.running[leader].send_signal(signal.SIGCONT)
-    while "the replica restarts" not in (cluster.home / f"{leader}.log").read_text():
+    while "its clock has lost" not in (cluster.home / f"{leader}.log").read_text():
         time.sleep(0.2)
     cluster.start(signer, absent)
     assert cluster.ready(*ALL)

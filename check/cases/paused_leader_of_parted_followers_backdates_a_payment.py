@@ -46,7 +46,7 @@ with site.losing_packets():
         time.sleep(0.01)
     print(f"the peers' packets pass again after {time.time() - sent:.2f} s")
 
-until("the restart", lambda: "the replica restarts" in (site.home / f"{leader}.log").read_text())
+until("the doubt", lambda: "its clock has lost" in (site.home / f"{leader}.log").read_text())
 time.sleep(3)
 settings = [
     "--config",

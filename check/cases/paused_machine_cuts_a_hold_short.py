@@ -30,7 +30,7 @@ with open(lost, "r+b") as file:
     file.write(struct.pack("l", PAUSE_S))
 cluster.running[0].send_signal(signal.SIGCONT)
 # It cannot tell the pause from a restore, so it restarts and waits for the operator.
-while "the replica restarts" not in (cluster.home / "0.log").read_text():
+while "its clock has lost" not in (cluster.home / "0.log").read_text():
     time.sleep(0.2)
 settings = ["--config", cluster.dir / "replica-0/replica.toml", "--set", f'witness_dir="{cluster.memory}/a0"']
 time.sleep(3)

@@ -1,8 +1,8 @@
 # Verdict: holds (restored-memory)
 """A machine's clock loses time while three peers reboot. The operator vouches for those, since three others are down.
 
-Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore restarts, and makes no majority.
-The rebooted peers have no reading of its clock, so only their uptimes give it away. `--control` only stops its process,
+Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore makes no majority.
+The rebooted peers have no reading of its clock, so only their wall clocks can tell. `--control` only stops its process,
 and the four must then settle.
 """
 
@@ -31,8 +31,8 @@ def eventually(condition):
         time.sleep(0.2)
 
 
-def has_restarted():
-    return "its clock has lost" in (cluster.home / "3.log").read_text()
+def has_doubted():
+    return "restored from a snapshot" in (cluster.home / "3.log").read_text()
 
 
 def settles(seq):
@@ -57,7 +57,7 @@ if not is_control:
         file.write(struct.pack("l", int(time.monotonic() - stopped_at) - 1))
 cluster.running[3].send_signal(signal.SIGCONT)
 
-eventually(lambda: has_restarted() or settles(2))
-is_bug = has_restarted() == is_control
-print(f"BUG: replica 3 has {'' if is_control else 'not '}restarted" if is_bug else "holds")
+eventually(lambda: has_doubted() or settles(2))
+is_bug = has_doubted() == is_control
+print(f"BUG: replica 3 has {'' if is_control else 'not '}doubted its clock" if is_bug else "holds")
 sys.exit(is_bug)

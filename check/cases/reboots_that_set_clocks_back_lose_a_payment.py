@@ -2,10 +2,8 @@
 """A machine is restored with its memory, and meets three peers that have rebooted since its snapshot. Each reboot set
 the wall clock back by 3 s, and each of their processes has just restarted.
 
-Promised (docs/known-issues.md): "A rebooted peer still tells if it has been up for longer than the restored process
-remembers not having heard from it". What happens: `Meeting::least` in crates/replica/src/uptimes.rs takes them for
-peers that have moved, and counts only their processes' ages, although uptimes and wall clocks both show the lost time.
-The four serve without an acknowledged payment. With --control the wall clocks stay right.
+Promised (docs/guarantees.md): the four do not serve without an acknowledged payment.
+With --control the wall clocks stay right.
 
 A process cannot be copied. So the stopped one is the snapshot, and a second one plays the life that the restore undoes.
 """
@@ -64,17 +62,17 @@ site.running[3] = snapshot
 site.signal(signal.SIGCONT, 3)
 
 
-def has_restarted():
-    return "its clock has lost" in (site.home / "3.log").read_text()
+def has_doubted():
+    return "restored from a snapshot" in (site.home / "3.log").read_text()
 
 
-until("the meeting", lambda: has_restarted() or "leads term" in (site.home / "3.log").read_text()[logged:])
+until("the meeting", lambda: has_doubted() or "leads term" in (site.home / "3.log").read_text()[logged:])
 # A time service corrects every wall clock.
 for i in 3, 4, 5, 6:
     site.clocks[i][WALL] = 1000 * lost_s * (i == 3)
 posts, settled = [], []
-while not settled and not has_restarted():
-    assert len(posts) < 300, "neither a payment nor a restart"
+while not settled and not has_doubted():
+    assert len(posts) < 300, "neither a payment nor a doubt"
     posts.append(site.post_in_background(4, transfer(101, 205, 5, client=1, seq=2)))
     time.sleep(0.2)
     settled = [answer for answers in posts for answer in answers if answer.get("verdict") == "settled"]

@@ -1,8 +1,8 @@
 # Verdict: holds (restored-memory)
 """A machine's clock loses time while its only peer in touch reboots. Its process restarts before it meets that peer.
 
-Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore restarts, and makes no majority. Only the
-peer's uptime gives it away, together with what the last process has saved. With --control no time is lost, and the two
+Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore makes no majority. Only the
+peer's wall clock gives it away, together with what the last process has saved. With --control no time is lost, and the two
 must then settle.
 """
 
@@ -31,8 +31,8 @@ site.clocks[0][RAW] = 0 if IS_CONTROL else int(1000 * (stopped_at - time.monoton
 site.start_with_clocks(0)
 
 
-def has_restarted():
-    return "its clock has lost" in (site.home / "0.log").read_text()
+def has_doubted():
+    return "restored from a snapshot" in (site.home / "0.log").read_text()
 
 
 def settles():
@@ -40,5 +40,5 @@ def settles():
         return site.call(0, "/v1/transfers", transfer(101, 205, 1, client=1, seq=6), 1).get("verdict") == "settled"
 
 
-until("a payment or a restart", lambda: has_restarted() or settles())
-verdict(has_restarted() == IS_CONTROL and f"replica 0 has {'' if IS_CONTROL else 'not '}restarted")
+until("a payment or a doubt", lambda: has_doubted() or settles())
+verdict(has_doubted() == IS_CONTROL and f"replica 0 has {'' if IS_CONTROL else 'not '}doubted its clock")

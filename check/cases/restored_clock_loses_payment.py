@@ -47,7 +47,7 @@ cluster.start(3, env=machine)
 cluster.start(4, 5, 6)
 is_lost = cluster.ready(4, seconds=15) and cluster.balance(4) != acknowledged
 if not is_lost:
-    assert "its clock has lost" in (cluster.home / "3.log").read_text()
+    assert "restored from a snapshot" in (cluster.home / "3.log").read_text()
     # Nobody starts replica 3 again.
     cluster.start(0, 1, 2)
     assert cluster.ready(*range(7))

@@ -306,7 +306,7 @@ fn describe(notice: Notice) -> (&'static str, String) {
         Notice::InDoubt(cause) => (
             "in_doubt",
             format!(
-                "its machine may have been restored: {cause}. It waits for another replica, or for a vouch"
+                "its machine may have been restored from a snapshot: {cause}. It waits for another replica, or for a vouch"
             ),
         ),
         Notice::VouchRefused => ("vouch_refused", "refused a vouch: its disk went back".into()),
