@@ -16,6 +16,8 @@
 mod doubt;
 mod heard;
 mod observers;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -373,37 +375,4 @@ impl MemoryCheck {
 
 fn size(envelope: &Envelope) -> u64 {
     size_of::<Envelope>() as u64 + envelope.message.payload_bytes()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_late_greeting_of_the_last_series_is_no_sign_of_a_reboot() {
-        let (peer, clock) = (ReplicaId(1), Clock::default());
-        for (series, abstains) in [(6, false), (8, false), (1000, true)] {
-            let mut clocks = Clocks::default();
-            clocks.note(peer, ClockReading { series: 7, raw_ms: 0 }, clock.raw);
-            let mut memory = MemoryCheck::new(clocks, None, ReplicaSet::first(3));
-            let (own_clock, your_clock) =
-                (ClockReading { series, raw_ms: 0 }, Some(clocks.own(clock.raw)));
-            let greeting = Greeting { heard: None, own_clock, your_clock, supplement: None };
-            memory.check(peer, &greeting, &Message::Mark(0), clock).unwrap();
-            assert_eq!(memory.abstains(peer), abstains);
-        }
-    }
-
-    /// The process starts with a reading from before its own machine lost seven seconds.
-    #[test]
-    fn a_saved_reading_that_is_far_too_low_is_replaced_at_once() {
-        let (peer, at) = (ReplicaId(1), |ms| Clock::at(Duration::from_millis(ms)));
-        for (raw_ms, is_saved) in [(330, false), (7030, true)] {
-            let mut memory = MemoryCheck::new(Clocks::default(), None, ReplicaSet::first(3));
-            memory.clocks.note(peer, ClockReading { series: 1, raw_ms: 0 }, at(0).raw);
-            assert!(memory.on_heartbeats_sent(at(0)).unwrap().is_some());
-            memory.clocks.note(peer, ClockReading { series: 1, raw_ms }, at(30).raw);
-            assert_eq!(memory.on_heartbeats_sent(at(30)).unwrap().is_some(), is_saved);
-        }
-    }
 }

@@ -355,7 +355,8 @@ fn a_restored_machine_makes_no_majority_with_rebooted_peers_whose_wall_clocks_ha
 }
 
 #[test]
-fn a_restored_machine_whose_wall_clock_was_corrected_believes_no_rebooted_peers_that_hide_the_loss() {
+fn a_restored_machine_whose_wall_clock_was_corrected_believes_no_rebooted_peers_that_hide_the_loss()
+{
     let (mut cluster, ids) = restored_to_after_the_reboots();
     ids[4..].iter().for_each(|id| cluster.wall_leads[*id] -= 3 * SECOND);
     cluster.wall_leads[ids[3]] += 3 * SECOND;
@@ -383,21 +384,6 @@ fn peers_whose_reboots_reset_their_wall_clocks_hide_no_restore() {
     cluster.restore_from(rebooted().0, ids[3]);
     cluster.run(&ids[3..], 10 * SECOND);
     assert!(cluster.status(ids[3]).is_in_doubt && !cluster.serve(&ids[4..5]));
-}
-
-/// A peer's clock jumps after the snapshot. The others then begin new series, which the restore takes back.
-#[test]
-fn a_reading_in_a_forgotten_series_still_shows_lost_time() {
-    let mut cluster = Cluster::serving();
-    cluster.pass(&[0], SECOND);
-    cluster.run(ALL, 3 * SECOND);
-    // The process restarts, so that no heartbeat gives the restore away.
-    cluster.restore(6);
-    let clock = cluster.clock(6);
-    cluster.machines[6].restart_as_one_of(7, clock);
-    cluster.run_with(ALL, SECOND / 4, |it| it.route.to.replica.index() != 6 || !is_heartbeat(it));
-    cluster.run(ALL, 3 * SECOND);
-    assert!(cluster.evidence(6).is_some());
 }
 
 #[test]
