@@ -47,6 +47,9 @@ pub(crate) struct Route {
     /// Indexed by id. `None` for a replica that this client is not to use.
     replicas: Vec<Option<Replica>>,
     current: Option<ReplicaId>,
+    /// The current replica, if another has given the latencies since it last spoke. An idle spare seldom corrects its
+    /// word, so the next response of the current one restores its own.
+    overruled: Option<ReplicaId>,
     detector: Detector,
     spread: f64,
     /// Over how long the clients of a replica spread their dials.
@@ -71,6 +74,7 @@ impl Route {
         Self {
             replicas,
             current: None,
+            overruled: None,
             detector: Detector::new(now),
             spread,
             replace_within: Duration::ZERO,
@@ -153,11 +157,23 @@ impl Route {
         }
         self.replace_within = Duration::from_millis(response.reconnect_spread_ms.into());
         if !response.gateways.is_empty() {
+            replica.gateways.clone_from(&response.gateways);
+            self.overruled = self.current.filter(|current| *current != id);
             for (id, replica) in (0..).zip(&mut self.replicas) {
-                let listed = response.gateways.iter().find(|gateway| gateway.replica == id);
-                let latency =
-                    listed.map(|gateway| Duration::from_micros(gateway.latency_us.into()));
-                replica.iter_mut().for_each(|replica| replica.reported(latency));
+                let is_listed = response.gateways.iter().any(|gateway| gateway.replica == id);
+                replica.iter_mut().for_each(|replica| replica.is_reported_down = !is_listed);
+            }
+            self.take_latencies(id);
+        } else if self.overruled.take_if(|it| *it == id).is_some() && self.current == Some(id) {
+            self.take_latencies(id);
+        }
+    }
+
+    /// Goes by the latencies that replica `id` last gave.
+    fn take_latencies(&mut self, id: ReplicaId) {
+        for gateway in self.replica(id).gateways.clone() {
+            if let Some(Some(replica)) = self.replicas.get_mut(gateway.replica as usize) {
+                replica.latency = Duration::from_micros(gateway.latency_us.into());
             }
         }
     }

@@ -12,6 +12,8 @@ use std::{
 
 use kestrel_api::KEEP_ALIVE;
 
+use kestrel_api::pb;
+
 use super::detector::Detector;
 use crate::error::Trouble;
 
@@ -93,7 +95,9 @@ pub(crate) struct Replica {
     /// When it was last heard, or began to owe something.
     quiet_since: Instant,
     /// What the network adds to a transfer that enters there, by the replicas' last word.
-    latency: Duration,
+    pub(super) latency: Duration,
+    /// Its own last word on the replicas that serve. It sends that only when it has changed.
+    pub(super) gateways: Vec<pb::Gateway>,
     /// Whether they say that it does not serve.
     pub(super) is_reported_down: bool,
     /// How many transfers it last said may be unanswered there.
@@ -127,6 +131,7 @@ impl Replica {
             heard_at: now,
             quiet_since: now,
             latency: Duration::ZERO,
+            gateways: Vec::new(),
             is_reported_down: false,
             credit: 1,
             keep_alive: KEEP_ALIVE,
@@ -304,12 +309,6 @@ impl Replica {
     /// The replica answered a batch, if only to turn it away.
     pub(crate) fn answered(&mut self) {
         self.owed = self.owed.saturating_sub(1);
-    }
-
-    /// A serving replica gives this one's `latency`, or none if it does not serve.
-    pub(super) fn reported(&mut self, latency: Option<Duration>) {
-        self.is_reported_down = latency.is_none();
-        self.latency = latency.unwrap_or(self.latency);
     }
 
     /// Others are preferred for a while.

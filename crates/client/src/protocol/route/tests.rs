@@ -376,6 +376,20 @@ fn it_moves_to_the_replica_through_which_a_transfer_takes_least_time() {
 }
 
 #[test]
+fn a_spares_outdated_latencies_last_only_until_the_current_replica_speaks_again() {
+    let mut world = World::settled();
+    let gateway = |(replica, ms): (u32, u32)| pb::Gateway { replica, latency_us: ms * 1000 };
+    let gateways = (0..).zip([200, 200, 200, 10]).map(gateway).collect();
+    world.route.heard(world.now, NEAREST, &pb::SubmitResponse { gateways, ..world.response() });
+    world.report([Some(100), Some(100), Some(100), Some(200)]);
+    world.run(500);
+    assert_eq!(world.route.current(), Some(NEAREST));
+    world.send();
+    world.run(500);
+    assert_eq!(world.route.current(), Some(ReplicaId(3)));
+}
+
+#[test]
 fn it_does_not_blame_the_replica_when_its_own_process_stalls() {
     let mut world = World::settled();
     world.send();
