@@ -17,6 +17,7 @@
 //! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets the
 //! date, and leaves the gap out of the elapsed time. Where the peers have restarted, the wall clocks may confirm it.
 //! A clock that gains bit by bit shows in its [pace]. Nobody then takes its word, and it does not lead.
+//! That takes two peers. With fewer, the machine's [own wall clock](own_wall) is the witness.
 //!
 //! A stolen replica may lie in its blocks and in its reports. So while a majority of the clocks agree, voters
 //! [bound](bounds) each block's times by them, and no [peer's word](hearsay) counts for more than they allow.
@@ -25,6 +26,7 @@ mod age;
 mod bounds;
 mod gaps;
 mod hearsay;
+mod own_wall;
 mod pace;
 mod peak;
 mod steps;
@@ -44,6 +46,7 @@ use self::{
     bounds::{Bounds, Now, TOLERANCE},
     gaps::Gaps,
     hearsay::{EXCESS_MAX, Hearsay},
+    own_wall::OwnWall,
     pace::{Deviation, Pace},
     peak::Peak,
     steps::Steps,
@@ -105,6 +108,7 @@ pub(crate) struct LedgerClock {
     walls: WallClocks,
     gaps: Gaps,
     pace: Pace,
+    own_wall: OwnWall,
     /// The peers whose raw clocks had gained when they last reported.
     gaining: ReplicaSet,
     peak: Peak,
@@ -138,6 +142,7 @@ impl LedgerClock {
             walls: WallClocks::new(voters),
             gaps: Gaps::new(voters.quorum(), clock.raw),
             pace: Pace::new(clock),
+            own_wall: OwnWall::new(clock),
             gaining: ReplicaSet::default(),
             peak: Peak::default(),
             steps: Steps::default(),
@@ -169,9 +174,20 @@ impl LedgerClock {
 
     /// Must come before any other use of this reading of the clock. While most machines are starved, gaps
     /// that are longer by `stretch` are usual, and are not doubted.
-    pub(crate) fn read(&mut self, clock: Clock, stretch: Duration) {
+    pub(crate) fn read(
+        &mut self,
+        clock: Clock,
+        stretch: Duration,
+        peers_in_touch: impl FnOnce() -> usize,
+    ) {
         self.gaps.read(clock.raw, stretch);
         self.pace.read(clock);
+        // The peers decide on a gap, however few they are.
+        if let Some(gain) =
+            self.own_wall.read(clock).filter(|_| !self.gaps.is_open() && peers_in_touch() < 2)
+        {
+            self.stamp_age.take_off(gain, clock.raw);
+        }
     }
 
     /// The peer has started again, and its machine may have too.
@@ -206,6 +222,11 @@ impl LedgerClock {
     /// Whether others may be told what this machine's clock has counted, as with a batch's date.
     pub(crate) fn may_report(&self, clock: Clock) -> bool {
         self.may_stamp(clock) && !self.pace.keeps_gaining(clock.raw)
+    }
+
+    /// The lower bound on the date that others may be told, if there is one.
+    pub(crate) fn date_to_report(&self, clock: Clock) -> Option<Timestamp> {
+        self.date_min.filter(|_| self.may_report(clock)).map(|it| timestamp(it.at(clock.raw)))
     }
 
     /// Takes note of the log's last stamp. This must come between any change of the log and the next
@@ -314,7 +335,7 @@ impl LedgerClock {
         TimeReport {
             wall: clock.wall,
             raw_ms: clock.raw.as_millis() as u64,
-            date_min: self.date_min.filter(|_| counts).map(|it| timestamp(it.at(clock.raw))),
+            date_min: self.date_to_report(clock),
             is_first_hand: self.is_first_hand,
             stamp_age_us: if counts { micros(self.stamp_age.at(clock.raw)) } else { 0 },
         }

@@ -2,14 +2,16 @@
 //!
 //! Nothing on that machine shows the pause. A batch from another gateway brings its own date, and a leader that the
 //! others have replaced makes no block final. That leaves the batches of the leader's own gateway, while too few
-//! others are up and in touch to elect a successor. Each of those waits until a majority has answered a heartbeat that
-//! was sent after its arrival. A peer that ran during the pause tells of it in that answer.
+//! others are up and in touch to elect a successor. Each of those waits until a peer has told the date, in answer to
+//! a question that was sent after the batch's arrival. That costs the round trip to the nearest peer. Near machines
+//! may have been paused together, and cost little to wait for, so all near peers must answer.
 //!
-//! Between distant sites that wait would raise the worst site's latency, so a busy gateway's batches skip it there.
+//! A question may be lost, and a peer may know no date or speak an older wire version. So a batch also goes on once
+//! a majority has answered a later heartbeat. A peer that ran during the pause tells of it in that answer.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use kestrel_types::ReplicaSet;
+use kestrel_types::{ReplicaId, ReplicaSet};
 
 use crate::{context::Context, message::Standing};
 
@@ -17,25 +19,9 @@ use crate::{context::Context, message::Standing};
 const NEAR_ROUND_TRIP_MAX: Duration = Duration::from_millis(10);
 /// A peer that has been silent for less is taken to be up, since full links delay heartbeats.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// A gateway is busy while its batches follow each other within this time.
-const BUSY_GAP_MAX: Duration = Duration::from_millis(100);
-
-/// Whether a batch of the leader's own gateway must wait, if the previous one came at that time.
-pub(super) fn must_wait(previous: Duration, cx: &Context<'_>) -> bool {
-    is_indispensable(cx) && (cx.now > previous + BUSY_GAP_MAX || are_peers_near(cx))
-}
-
-/// Whether a batch would spend most of its wait on the heartbeats' timers, so that these should be brought forward.
-pub(crate) fn hurries_heartbeats(cx: &Context<'_>) -> bool {
-    is_indispensable(cx) && are_peers_near(cx)
-}
-
-fn are_peers_near(cx: &Context<'_>) -> bool {
-    cx.peers.live(cx.now).all(|(id, _)| cx.peers.round_trip(id) <= Some(NEAR_ROUND_TRIP_MAX))
-}
 
 /// Whether the other voters make no majority without this one.
-fn is_indispensable(cx: &Context<'_>) -> bool {
+pub(super) fn is_indispensable(cx: &Context<'_>) -> bool {
     others_up(cx).len() < cx.quorum()
         || cx.peers.parted_since().is_some_and(|since| cx.now >= since + SILENCE_MAX)
 }
@@ -59,13 +45,27 @@ fn others_up(cx: &Context<'_>) -> ReplicaSet {
     cx.peers.others().filter(is_up).collect()
 }
 
-/// The latest arrival at which a batch of the leader's own gateway may now be ordered.
-pub(super) fn cleared_until(cx: &Context<'_>) -> Option<Duration> {
+/// For how long a batch waits for the date, given the round trips to the leader's peers.
+pub(crate) fn wait_for_date(round_trips: impl Iterator<Item = Duration> + Clone) -> Duration {
+    let near = round_trips.clone().filter(|it| *it <= NEAR_ROUND_TRIP_MAX);
+    near.max().or(round_trips.min()).unwrap_or_default()
+}
+
+/// The latest arrival at which a batch of the leader's own gateway may now be ordered. `answered` has the latest
+/// question for the date that each peer has answered.
+pub(super) fn cleared_until(
+    answered: &BTreeMap<ReplicaId, Duration>,
+    cx: &Context<'_>,
+) -> Option<Duration> {
     if !is_indispensable(cx) {
         return Some(cx.now);
     }
+    let is_near = |id: &_| cx.peers.round_trip(*id).is_some_and(|it| it <= NEAR_ROUND_TRIP_MAX);
+    let near = others_up(cx).iter().filter(is_near).map(|id| answered.get(&id).copied()).min();
+    let by_dates = near.unwrap_or_else(|| answered.values().max().copied());
+
     let theirs = cx.peers.live(cx.now).filter_map(|(_, it)| it.answers);
-    let mut answers = Vec::from_iter(theirs.chain([cx.now]));
-    answers.sort_unstable();
-    answers.into_iter().nth_back(cx.quorum() - 1)
+    let mut heartbeats = Vec::from_iter(theirs.chain([cx.now]));
+    heartbeats.sort_unstable();
+    by_dates.max(heartbeats.into_iter().nth_back(cx.quorum() - 1))
 }

@@ -5,7 +5,8 @@ use std::{ops::Range, time::Duration};
 use super::{DRIFT_DIVISOR, LowerBound, wall_clocks::Interval};
 use crate::clocks::LOST_TIME_MAX;
 
-/// A leader hears from a majority all the time, so no more of one gain than this can be in its blocks.
+/// A leader hears from a majority all the time, so no more of one gain than this can be in its blocks. This also
+/// bounds what a wall clock that is set far back costs a replica with too few peers.
 const DEBT_MAX: Duration = Duration::from_secs(5);
 
 /// Every `now` is a reading of the raw monotonic clock.
@@ -83,6 +84,16 @@ impl Age {
     pub(super) fn discard(&mut self, gain: Duration, now: Duration) {
         let debt = self.debt + if self.has_cut { gain.min(DEBT_MAX) } else { Duration::ZERO };
         *self = Self { debt, ..Self::new(now) };
+    }
+
+    /// Takes a gain off the count. What earlier blocks may have had of it comes off the next ones.
+    pub(super) fn take_off(&mut self, gain: Duration, now: Duration) {
+        let own = self.own.at(now);
+        if self.has_cut {
+            self.debt = (self.debt + gain.saturating_sub(own)).min(DEBT_MAX).max(self.debt);
+        }
+        let less = |count: Duration| LowerBound { value: count.saturating_sub(gain), as_of: now };
+        (self.own, self.best, self.doubted) = (less(own), less(self.best.at(now)), None);
     }
 
     /// Leaves out the time between these readings. Wall clocks may yet confirm it, unless it `is_refuted`.

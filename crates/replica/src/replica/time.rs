@@ -1,18 +1,16 @@
 //! Wires in the [ledger's clock](crate::ledger_time).
 
+use std::time::Duration;
+
 use kestrel_types::{ReplicaId, Timestamp};
 
 use super::Replica;
 use crate::{
     interface::Notice,
-    leader::hurries_heartbeats,
     ledger_time::Hearing,
-    message::{Heartbeat, Message, RaftKind, RaftMessage},
+    message::{Message, RaftKind, RaftMessage},
     voter::Voter,
 };
-
-/// A leader whose batches wait for an answer sends up to this many heartbeats in the usual time of one.
-const HEARTBEAT_SPEEDUP_MAX: u32 = 4;
 
 impl Replica {
     /// Says when the ledger was created, if that is known. A first date that is over a day later needs a confirmation.
@@ -28,26 +26,26 @@ impl Replica {
         self.ledger_clock.follow_blocks((chain.final_header(), chain.end()), blocks, clock);
     }
 
-    /// Lets a leader order the batches that it cannot backdate, and brings the heartbeat forward for the others.
+    /// Lets a leader order the batches that it cannot backdate, and ask the date for the others.
     pub(super) fn release_held_batches(&mut self) {
-        let (leader, cx) =
-            (self.mode.voter_mut().and_then(Voter::as_leader_mut), &self.shell.context());
-        if let Some(oldest) = leader.and_then(|it| it.release_held(cx))
-            && let Some(last) = self.last_heartbeat.as_ref().filter(|it| it.sent < oldest)
-            && hurries_heartbeats(cx)
-        {
-            let soonest = last.sent + cx.tuning.heartbeat_interval / HEARTBEAT_SPEEDUP_MAX;
-            self.heartbeat_due = self.heartbeat_due.min(soonest.max(cx.now));
+        if let Some(leader) = self.mode.voter_mut().and_then(Voter::as_leader_mut) {
+            leader.release_held(&mut self.shell.context());
         }
     }
 
-    /// An early heartbeat from the leader of a bare majority means that batches wait for the answer.
-    pub(super) fn answer_if_awaited(&mut self, from: ReplicaId, heartbeat: &Heartbeat) {
-        let cx = &self.shell.context();
-        let gap = cx.peers.last_heartbeat(from).and_then(|it| heartbeat.sent.checked_sub(it.sent));
-        let is_early = gap.is_some_and(|it| it < cx.tuning.heartbeat_interval);
-        if heartbeat.leads.is_some() && is_early && hurries_heartbeats(cx) {
-            self.heartbeat_soon();
+    /// Tells a leader the date, as a heartbeat would.
+    pub(super) fn on_ask_date(&mut self, leader: ReplicaId, asked: Duration) {
+        if let Some(date) = self.ledger_clock.date_to_report(self.shell.clock) {
+            self.shell.context().send(leader, Message::Date(asked, date));
+        }
+    }
+
+    pub(super) fn on_date(&mut self, from: ReplicaId, asked: Duration, date_min: Timestamp) {
+        let date_min = self.ledger_clock.hear_date(from, date_min, self.shell.clock);
+        let leader = self.mode.voter_mut().and_then(Voter::as_leader_mut);
+        // A peer whose clock has gained is not believed, and that is how every peer looks after a pause.
+        if let Some(leader) = leader.filter(|_| date_min != Timestamp(0)) {
+            leader.on_date(from, asked, date_min);
         }
     }
 

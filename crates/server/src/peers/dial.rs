@@ -1,6 +1,12 @@
 //! The end of a link that dials, and sends messages.
 
-use std::{convert::Infallible, io, mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io, mem,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use kestrel_net::{
     identity::session,
@@ -208,7 +214,7 @@ impl Peers {
         let (epoch, proofs) = (known.epoch(), Proofs::make(&self.identity, &session));
         wire::write(&mut stream, &[&greeting[..], &epoch.0.to_le_bytes(), &proofs].concat())
             .await?;
-        let Greeting { replica, .. } = Greeting::read(&mut stream).await?;
+        let (Greeting { replica, .. }, version) = Greeting::read(&mut stream).await?;
         if replica != id {
             return Err(Broken::Impostor(replica));
         }
@@ -217,6 +223,7 @@ impl Peers {
         let proofs = Proofs::read(&mut stream, &session, id).await?;
         let (kind, key) = topology::outgoing(&known, self.id, id).ok_or(Broken::Removed)?;
         proofs.show(&self.identity, Some(key)).then_some(()).ok_or(Broken::Unproven(id))?;
+        self.peers[id].wire_version.store(version, Ordering::Relaxed);
         Ok((stream, kind, proofs))
     }
 

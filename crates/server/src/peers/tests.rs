@@ -273,7 +273,14 @@ async fn a_newer_release_that_still_speaks_this_wire_version_is_let_in() {
     let greeting = Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Bulk };
     let mut newer = greeting.encode();
     newer[12] += 1;
-    assert_eq!(Greeting::read(&mut &newer[..]).await.unwrap(), greeting);
+    assert_eq!(Greeting::read(&mut &newer[..]).await.unwrap(), (greeting, 6));
+}
+
+#[tokio::test]
+async fn a_link_to_the_previous_release_carries_its_wire_version() {
+    let (greeting, version) =
+        Greeting::read(&mut &b"KESTREL\0\x05\0\0\0\x05\0\0\0\x01\0"[..]).await.unwrap();
+    assert_eq!((greeting.replica, version), (ReplicaId(1), 5));
 }
 
 #[tokio::test]
@@ -282,7 +289,7 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let mut greeting =
         Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Urgent }.encode();
-    assert_eq!(greeting, b"KESTREL\0\x05\0\0\0\x05\0\0\0\x01\0");
+    assert_eq!(greeting, b"KESTREL\0\x05\0\0\0\x06\0\0\0\x01\0");
     (greeting[8], greeting[12]) = (98, 99);
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
     assert!(matches!(refusal, Broken::NoCommonVersion(theirs) if theirs == (98..=99)));
@@ -291,7 +298,7 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
     let connect = peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);
     let mut stream = connect.await.unwrap();
     stream.write_all(&greeting).await.unwrap();
-    assert_eq!(Greeting::read(&mut stream).await.unwrap().replica, ReplicaId(0));
+    assert_eq!(Greeting::read(&mut stream).await.unwrap().0.replica, ReplicaId(0));
     until(|| target.turned_away() == 1).await;
 }
 

@@ -38,7 +38,7 @@ impl Transcript {
         let (mut writer, mut reader) = tokio::io::duplex(piece_bytes);
         let write = async move { writer.write_all(bytes).await };
         let read = async move {
-            let from = Greeting::read(&mut reader).await.ok()?.replica;
+            let from = Greeting::read(&mut reader).await.ok()?.0.replica;
             let mut frames = Frames::new(reader, ENVELOPE_BYTES_MAX);
             let mut said = Self { from, envelopes: Vec::new(), reports: Vec::new() };
             while let Ok(payload) = frames.next().await {

@@ -56,7 +56,7 @@ fn majority(up: &[usize], way: impl Fn(usize) -> Duration) -> Duration {
 }
 
 /// From a block's cut until its answer is at `site`, and before that from `site` to the leader if
-/// `is_whole`. The members use the best gateway.
+/// `is_whole`. The members use the best gateway. The leader of a bare majority first asks its nearest peer the date.
 fn floor(
     delays: &Delays,
     up: &[usize],
@@ -65,7 +65,9 @@ fn floor(
 ) -> Duration {
     let way = |from, to| delays.one_way(from, to);
     let through = |gateway: &usize| {
-        let there = way(site, *gateway) + way(*gateway, leader);
+        let nearest = up.iter().filter(|it| **it != leader).map(|it| way(leader, *it)).min();
+        let check = nearest.filter(|_| *gateway == leader && up.len() == 4).unwrap_or_default();
+        let there = way(site, *gateway) + way(*gateway, leader) + 2 * check;
         let back = majority(up, |it| way(leader, it) + way(it, *gateway)) + way(*gateway, site);
         (there + back, if is_whole { there + back } else { back })
     };

@@ -227,6 +227,60 @@ fn one_monotonic_clock_that_gains_is_outvoted() {
     }
 }
 
+/// Runs the leader and one follower for a minute, with a batch each second. The leader's clocks are made `faulty`, given the
+/// time since that minute began. Returns the most by which the elapsed time was ahead, and how far it is behind in the end.
+fn with_one_peer(faulty: impl Fn(Clock, Duration) -> Clock) -> (Duration, Duration) {
+    let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+    run(&mut machines, &mut now, 100, |_| ());
+    let (leader, since) = (leader_of(&machines, now), now);
+    let clock = |id, now: Duration| match id == leader {
+        true => faulty(Clock::at(now), now - since),
+        false => Clock::at(now),
+    };
+    let (up, mut ahead, mut counted) = ([leader, (leader + 1) % 3], Duration::ZERO, Duration::ZERO);
+    for _ in 0..60 {
+        machines[up[1]].replica.handle(clock(up[1], now), empty_batch());
+        let (cut_by, until) = (now + 4 * STEP, now + SECOND);
+        while now < until {
+            now += STEP;
+            for envelope in up.map(|id| machines[id].step(clock(id, now))).into_iter().flatten() {
+                let to = envelope.route.to.replica.index();
+                if up.contains(&to) {
+                    machines[to].replica.handle(clock(to, now), Event::Message(envelope));
+                }
+            }
+        }
+        let times = machines[leader].history.iter().filter_map(|it| it.executed.block.times());
+        counted = Duration::from_micros(times.map(|it| it.elapsed_us).sum());
+        ahead = ahead.max(counted.saturating_sub(cut_by));
+    }
+    (ahead, (now - SECOND).saturating_sub(counted))
+}
+
+#[test]
+fn with_too_few_peers_the_wall_clock_finds_out_a_monotonic_clock_that_gains() {
+    for (step_ms, interval_ms) in [(1, 20), (5, 5), (300, 1000), (400, 3000)] {
+        let (ahead, behind) = with_one_peer(|clock, time| {
+            let steps = (time.as_millis() / interval_ms) as u32;
+            Clock { raw: clock.raw + steps * step_ms * SECOND / 1000, ..clock }
+        });
+        let is_right = ahead <= SECOND * 55 / 100 && behind < SECOND;
+        assert!(is_right, "{step_ms}: {ahead:?}, {behind:?}");
+    }
+}
+
+#[test]
+fn with_too_few_peers_a_wall_clock_that_is_set_back_makes_holds_late_by_a_few_seconds_at_most() {
+    for (step_ms, late_ms) in [(400, 0), (2000, 2000), (60_000, 5500)] {
+        let (ahead, behind) = with_one_peer(|clock, time| {
+            let step_us = if time > SECOND * 21 / 2 { step_ms * 1000 } else { 0 };
+            Clock { wall: Timestamp(clock.wall.0 - step_us), ..clock }
+        });
+        let is_right = behind.abs_diff(Duration::from_millis(late_ms)) < SECOND / 10;
+        assert!(ahead.is_zero() && is_right, "{step_ms}: {ahead:?}, {behind:?}");
+    }
+}
+
 /// The leader's peers have new raw clocks when it reads its own again, which is then 30 s further on.
 #[test]
 fn wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it() {

@@ -433,9 +433,33 @@ fn a_leader_that_was_paused_dates_no_batch_of_its_own_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "K29: the batch is backdated")]
 fn a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway() {
+    assert!(orders_a_batch_after(Duration::ZERO, FAR, true));
     assert!(!orders_a_batch_after(20 * SECOND, FAR, true), "K29: the batch is backdated");
+}
+
+#[test]
+fn a_leader_that_was_paused_together_with_a_near_peer_dates_no_batch_of_its_own_gateway() {
+    let mut cluster = Cluster::serving();
+    let up = &cluster.by_role()[..4];
+    cluster.run(up, 5 * SECOND);
+    cluster.pass(&up[2..], 20 * SECOND);
+    let end = cluster.status(up[0]).ordered;
+    cluster.tell(up[0], empty_batch());
+    cluster.run(&up[..2], SECOND / 20);
+    assert_eq!(cluster.status(up[0]).ordered, end, "the batch is backdated");
+}
+
+/// A peer of an older release is sent no question.
+#[test]
+fn heartbeats_release_a_batch_if_no_peer_tells_the_date() {
+    let mut cluster = Cluster::serving();
+    let up = &cluster.by_role()[..4];
+    cluster.run(up, 5 * SECOND);
+    let end = cluster.status(up[0]).ordered;
+    cluster.tell(up[0], empty_batch());
+    cluster.run_with(up, SECOND / 5, is_heartbeat);
+    assert!(cluster.status(up[0]).ordered > end);
 }
 
 #[test]
