@@ -1,6 +1,6 @@
 # One monotonic clock that ran fast ended holds early
 
-**Status:** fixed.
+**Status:** fixed. Since 0.4.0 that includes a clock with [too few peers](../../decisions/wall-clock-as-witness.md).
 
 A test of the known issues ran one follower's raw clock at twice the speed, and a hold of 40 s ended after 30. Each replica took the highest age of the last block that any peer reported, and only a jump of over a second was doubted.
 
@@ -23,11 +23,11 @@ What a clock gains before it is found out can still count, at a leader or across
 - The simulator's family first had rolling upgrades and sudden faults as well. With most replicas restarting, blocks ran over 2 s ahead, and the fast replica made a sound one restart. A process forgets which clock gained, and that remains so.
 
 The tests are `one_followers_fast_clock_ends_a_hold_early.py`, and `one_monotonic_clock_that_gains_is_outvoted`, both on three whole replicas and in the simulator's family `fast-clock`.
-[`fast_clock_without_witnesses_ends_a_hold_early.py`](../../../check/cases/fast_clock_without_witnesses_ends_a_hold_early.py) shows a clock that no peer can find out, and is expected to fail.
+[`fast_clock_without_witnesses_ends_a_hold_early.py`](../../../check/cases/fast_clock_without_witnesses_ends_a_hold_early.py) shows a clock that no peer can find out, and failed until 0.4.0.
 
-That case has no fix. A lone replica whose counter runs at twice the speed reads the same clocks as a sound one whose members send at half the speed. The second must end the hold, and the first must not.
+We argued that this case has no fix. A lone replica whose counter runs at twice the speed reads the same clocks as a sound one whose members send at half the speed. The second must end the hold, and the first must not.
 If only the raw clock gains, the twin is a sound raw clock beside a slow wall clock, which must not lengthen a hold.
 
 ## A second reading of the argument
 
-It holds for a counter that drives all of a machine's clocks. The script moves only the raw clock, which the other monotonic clocks could expose. That was not attempted.
+It holds for a counter that drives all of a machine's clocks. The script moves only the raw clock, which the other monotonic clocks could expose. The wall clock exposes it too, if a hold may be a few seconds late, and that is the fix.

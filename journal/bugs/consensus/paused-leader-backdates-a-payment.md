@@ -1,6 +1,6 @@
 # A leader that was paused with its clocks backdated a payment
 
-**Status:** partly fixed. It remains for a busy gateway of a leader whose peers are far away.
+**Status:** fixed. Since 0.4.0 the leader [asks for the date](../../decisions/asking-the-date.md), which also covers a busy gateway among distant sites. Faults of several machines together are a stated limit.
 
 ## How it showed
 
@@ -40,6 +40,6 @@ Nor is a payment covered whose gateway was paused together with the leader, or w
 ## Test
 
 `paused_leader_backdates_a_payment.py` and `a_leader_that_was_paused_dates_no_batch_of_its_own_gateway`.
-`a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway` is expected to fail.
+`a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway` failed until 0.4.0.
 
 The simulator excused backdating by the sum of all machines' pauses (K101). It now excuses only what the block's own leader had lost, and no more than a second machine has lost too.
