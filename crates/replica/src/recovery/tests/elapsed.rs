@@ -227,29 +227,57 @@ fn one_monotonic_clock_that_gains_is_outvoted() {
     }
 }
 
-/// One of three is down, so no majority of the peers can find the leader's raw clock out.
-#[test]
-fn the_wall_clock_finds_out_a_monotonic_one_that_gains_and_adds_no_time() {
-    for (gain_percent, wall_step_s, behind_max_s) in [(20, 0, 1), (0, 86_400, 0), (0, -10, 6)] {
-        let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
-        run(&mut machines, &mut now, 10, |_| ());
-        let (leader, since) = (leader_of(&machines, now), now);
-        machines[(leader + 1) % 3].replica.handle(Clock::at(now), Event::Restored);
-        let clock = |id, now: Duration| {
-            let faulty = (now - since).saturating_sub(SECOND) * u32::from(id == leader);
-            let step_us = if faulty.is_zero() { 0 } else { 1_000_000 * wall_step_s };
-            let wall = Timestamp(Clock::at(now).wall.0.saturating_add_signed(step_us));
-            Clock { raw: now + faulty * gain_percent / 100, wall, monotonic: now }
-        };
-        for _ in 0..30 {
-            machines[leader].replica.handle(clock(leader, now), empty_batch());
-            run_on(clock, &mut machines, &mut now, 1, |_| ());
+/// Runs the leader and one follower for a minute, with a batch each second. The leader's clocks are made `faulty`, given the
+/// time since that minute began. Returns the most by which the elapsed time was ahead, and how far it is behind in the end.
+fn with_one_peer(faulty: impl Fn(Clock, Duration) -> Clock) -> (Duration, Duration) {
+    let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+    run(&mut machines, &mut now, 100, |_| ());
+    let (leader, since) = (leader_of(&machines, now), now);
+    let clock = |id, now: Duration| match id == leader {
+        true => faulty(Clock::at(now), now - since),
+        false => Clock::at(now),
+    };
+    let (up, mut ahead, mut counted) = ([leader, (leader + 1) % 3], Duration::ZERO, Duration::ZERO);
+    for _ in 0..60 {
+        machines[up[1]].replica.handle(clock(up[1], now), empty_batch());
+        let (cut_by, until) = (now + 4 * STEP, now + SECOND);
+        while now < until {
+            now += STEP;
+            for envelope in up.map(|id| machines[id].step(clock(id, now))).into_iter().flatten() {
+                let to = envelope.route.to.replica.index();
+                if up.contains(&to) {
+                    machines[to].replica.handle(clock(to, now), Event::Message(envelope));
+                }
+            }
         }
         let times = machines[leader].history.iter().filter_map(|it| it.executed.block.times());
-        let (counted, cut_at) =
-            (Duration::from_micros(times.map(|it| it.elapsed_us).sum()), now - SECOND);
-        let allowed = cut_at - behind_max_s * SECOND - SECOND / 10..cut_at + SECOND * 6 / 10;
-        assert!(allowed.contains(&counted), "{gain_percent}, {wall_step_s}: {counted:?}");
+        counted = Duration::from_micros(times.map(|it| it.elapsed_us).sum());
+        ahead = ahead.max(counted.saturating_sub(cut_by));
+    }
+    (ahead, (now - SECOND).saturating_sub(counted))
+}
+
+#[test]
+fn with_too_few_peers_the_wall_clock_finds_out_a_monotonic_clock_that_gains() {
+    for (step_ms, interval_ms) in [(1, 20), (5, 5), (300, 1000), (400, 3000)] {
+        let (ahead, behind) = with_one_peer(|clock, time| {
+            let steps = (time.as_millis() / interval_ms) as u32;
+            Clock { raw: clock.raw + steps * step_ms * SECOND / 1000, ..clock }
+        });
+        let is_right = ahead <= SECOND * 55 / 100 && behind < SECOND;
+        assert!(is_right, "{step_ms}: {ahead:?}, {behind:?}");
+    }
+}
+
+#[test]
+fn with_too_few_peers_a_wall_clock_that_is_set_back_makes_holds_late_by_a_few_seconds_at_most() {
+    for (step_ms, late_ms) in [(400, 0), (2000, 2000), (60_000, 5500)] {
+        let (ahead, behind) = with_one_peer(|clock, time| {
+            let step_us = if time > SECOND * 21 / 2 { step_ms * 1000 } else { 0 };
+            Clock { wall: Timestamp(clock.wall.0 - step_us), ..clock }
+        });
+        let is_right = behind.abs_diff(Duration::from_millis(late_ms)) < SECOND / 10;
+        assert!(ahead.is_zero() && is_right, "{step_ms}: {ahead:?}, {behind:?}");
     }
 }
 
