@@ -12,7 +12,7 @@
 //! An observer and the voters read each other's clocks too, so that they are witnesses when it is promoted.
 //!
 //! A replica that stays in doubt gives up its boot marker, but only while it hears enough peers to recover without
-//! one. Otherwise it waits for another replica, or for the operator's vouch.
+//! one. Otherwise it waits for another replica, or for the operator, whose vouch makes it restart first.
 
 use std::time::Duration;
 
@@ -279,14 +279,6 @@ impl Doubt {
         agreeing.iter().for_each(|it| self.witnesses.credits[it.index()] = Credit::Witness(series));
         (self.waited, self.spurned) = Default::default();
         true
-    }
-
-    /// The operator says that the machine was not restored. The clock must then begin another series.
-    pub(super) fn on_vouch(&mut self) {
-        *self = Self {
-            relies_on_memory: self.relies_on_memory,
-            ..Self::new(Witnesses::default(), self.voters)
-        };
     }
 
     /// Runs at every heartbeat, and fails if the replica should give up its boot marker.

@@ -4,6 +4,7 @@
 //! too, so nothing in it has changed, and the evidence must come from outside. Peers send it in a [`Greeting`]:
 //!
 //! - A peer repeats the heartbeats that it has [heard]. One that this process did not send is proof.
+//! - A peer repeats the furthest vote that it has had. That also works for a later process, and between heartbeats.
 //! - A peer says what this machine's [clock](crate::clocks) must have reached. That also works for a peer
 //!   that has heard nothing since the snapshot, but it cannot tell a restored machine from a paused one.
 //!   So it only puts the replica in [doubt], as a peer does that cannot say.
@@ -21,7 +22,7 @@ mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet};
+use kestrel_types::{Height, REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, Term};
 
 pub use self::doubt::Witnesses;
 use self::{
@@ -32,7 +33,7 @@ use self::{
 use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
     interface::{Clock, Restored},
-    message::{Endpoint, Envelope, Greeting, Message, Supplement},
+    message::{Endpoint, Envelope, Greeting, Message, Supplement, Voted},
 };
 
 /// How many of its own heartbeats a process remembers: two minutes' worth at the default interval.
@@ -60,6 +61,7 @@ pub(crate) struct MemoryCheck {
 #[derive(Default)]
 struct Peer {
     heard: Heard,
+    voted: Option<Voted>,
     /// When it was last challenged.
     challenged_at: Duration,
     /// When that was last for a new link, or for a clock that could not be compared.
@@ -135,7 +137,8 @@ impl MemoryCheck {
         self.doubt.on_new_incarnation(peer);
         if let Some(peer) = self.peers.get_mut(peer) {
             peer.heard.on_new_incarnation();
-            *peer = Peer { heard: std::mem::take(&mut peer.heard), ..Peer::default() };
+            let (heard, voted) = (std::mem::take(&mut peer.heard), peer.voted);
+            *peer = Peer { heard, voted, ..Peer::default() };
         }
     }
 
@@ -167,8 +170,15 @@ impl MemoryCheck {
                 previous,
                 unanswered: latest.filter(|_| !answers),
                 unchecked: peer.heard.unchecked(to.incarnation).collect(),
+                voted: peer.voted,
             }),
         }))
+    }
+
+    /// Whether the peer has had a vote beyond the term and the height that this replica's log has `reached`.
+    pub(crate) fn has_forgotten_vote(&self, greeting: &Greeting, reached: (Term, Height)) -> bool {
+        let voted = greeting.supplement.as_ref().and_then(|it| it.voted);
+        voted.is_some_and(|it| it.series == self.clocks.series && it.reached > reached)
     }
 
     /// Checks a message whose ends are both current. Returns it, unless it is dropped or held back.
@@ -191,11 +201,20 @@ impl MemoryCheck {
         }
         let (counts, peer) = (self.counts(from), &mut self.peers[from]);
         let is_cleared = counts && peer.has_answered();
+        if let Some((reached, series)) = envelope.message.reached().zip(self.clocks.series_of(from))
+            && peer.has_answered()
+            && peer.voted.is_none_or(|it| it.series != series || it.reached < reached)
+        {
+            peer.voted = Some(Voted { series, reached });
+        }
         if let Message::Heartbeat(heartbeat) = &mut envelope.message {
             peer.heard.note((incarnation, heartbeat.sent), envelope.greeting.as_deref(), now);
-            heartbeat.answers.take_if(|_| !counts);
+            // A restored leader would take a certificate for proof that it has miscomputed.
+            if !counts {
+                (heartbeat.answers, heartbeat.certificate) = (None, None);
+            }
             if self.doubt.is_accused() {
-                (heartbeat.vote, heartbeat.certificate) = (None, None);
+                heartbeat.vote = None;
                 return Ok(Some(envelope));
             }
             if let Some(vote) = heartbeat.vote.take_if(|_| !is_cleared) {
@@ -275,19 +294,6 @@ impl MemoryCheck {
         self.doubt.lasting()
     }
 
-    /// The operator says that this machine was not restored.
-    pub(crate) fn on_vouch(&mut self) {
-        if self.doubt.lasting().is_some() {
-            self.doubt.on_vouch();
-            self.begin_series();
-        }
-    }
-
-    /// The peers' readings in the last series have been dealt with.
-    fn begin_series(&mut self) {
-        self.clocks.series = self.clocks.series.wrapping_add(1);
-    }
-
     /// Compares what a replica remembers of this process with its own memory.
     pub(crate) fn check(
         &mut self,
@@ -304,7 +310,7 @@ impl MemoryCheck {
             let heartbeat = if let Message::Heartbeat(it) = message { Some(&**it) } else { None };
             self.doubt.hear(from, (greeting, heartbeat), self.clocks.own(clock.raw), clock);
             if self.doubt.acquits(self.clocks.series) {
-                self.begin_series();
+                self.clocks.series = self.clocks.series.wrapping_add(1);
             }
         }
         Ok(())

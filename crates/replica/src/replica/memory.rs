@@ -5,7 +5,7 @@ use kestrel_types::{DiskState, Height};
 use super::Replica;
 use crate::{
     clocks::Clocks,
-    interface::{Command, Halt, LogJob, Notice},
+    interface::{Command, Halt, LogJob, Notice, Restored},
     memory::Witnesses,
     message::{Envelope, Message, RecoveryRound},
 };
@@ -15,6 +15,11 @@ impl Replica {
     pub(super) fn on_current_message(&mut self, envelope: Envelope) {
         let from = envelope.route.from.replica;
         self.note_reliance_on_memory();
+        let reached = (self.log.term(), self.log.chain().end().height);
+        if envelope.greeting.as_ref().is_some_and(|it| self.memory.has_forgotten_vote(it, reached))
+        {
+            return self.halt(Halt::Restored(Restored::Vote(from)));
+        }
         let mut admitted =
             match self.memory.admit(envelope, self.shell.peers.stretch(), self.shell.clock) {
                 Ok(admitted) => admitted,

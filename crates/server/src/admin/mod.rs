@@ -397,15 +397,22 @@ async fn vouch(State(admin): State<Arc<Admin>>, headers: HeaderMap) -> (StatusCo
         return (StatusCode::UNAUTHORIZED, "run `kestrel vouch` on the replica's own machine");
     }
     let status = admin.status();
-    let is_trusted = |it: &Status| it.standing != Standing::Recovering && !it.is_in_doubt;
-    if is_trusted(&status) {
+    if status.is_in_doubt {
+        tracing::warn!("the operator vouches that this replica's machine was not restored");
+        admin.dispatcher.tell_replica(Event::Vouch);
+        return (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "it restarts first, and then needs another vouch",
+        );
+    }
+    if status.standing != Standing::Recovering {
         return (StatusCode::OK, "it is trusted already");
     }
     tracing::warn!("the operator vouches for this replica's disk");
     admin.dispatcher.tell_replica(Event::Vouch);
     let mut watch = admin.gateway.status();
-    let trusted = watch.wait_for(|status| is_trusted(status));
-    if status.standing == Standing::Recovering && status.disk_state == DiskState::Stale {
+    let trusted = watch.wait_for(|status| status.standing != Standing::Recovering);
+    if status.disk_state == DiskState::Stale {
         (StatusCode::CONFLICT, "its disk is empty or out of date, so nobody can vouch for it")
     } else if timeout(TIMEOUT, trusted).await.is_ok() {
         (StatusCode::OK, "it is trusted now")

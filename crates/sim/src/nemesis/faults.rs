@@ -169,9 +169,9 @@ impl World {
             // That includes making sure that any host which the replica has left is off.
             machine.former_host = None;
         }
-        let is_refused =
-            status.standing == Standing::Recovering && status.disk_state == DiskState::Stale;
+        let is_refused = status.disk_state == DiskState::Stale && !status.is_in_doubt;
         if machine.is_intact() || is_refused {
+            machine.process.iter_mut().for_each(|it| it.is_vouched_in_doubt |= status.is_in_doubt);
             self.tell(replica, Event::Vouch);
         }
     }

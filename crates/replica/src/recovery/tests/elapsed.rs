@@ -284,7 +284,7 @@ fn with_too_few_peers_a_wall_clock_that_is_set_back_makes_holds_late_by_a_few_se
 /// The leader's peers have new raw clocks when it reads its own again, which is then 30 s further on.
 #[test]
 fn wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it() {
-    for (passed_s, wall_error_s, counted_s) in [(30, 0, 30), (0, 0, 0), (30, 3600, 30)] {
+    for (passed_s, wall_error_ms) in [(30, 0), (30, 400), (0, 0), (30, 3_600_000)] {
         let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
         run(&mut machines, &mut now, 10, |_| ());
         let leader = leader_of(&machines, now);
@@ -292,20 +292,22 @@ fn wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it(
         let booted_at = now;
         let clock = |id, now| Clock {
             raw: if id == leader { now + (30 - passed_s) * SECOND } else { now - booted_at },
-            wall: Clock::at(now + wall_error_s * SECOND).wall,
+            wall: Clock::at(now + Duration::from_millis(wall_error_ms)).wall,
             monotonic: now,
         };
         (0..3).filter(|id| *id != leader).for_each(|id| machines[id].restart(clock(id, now)));
-        // If it heard both, wrong clocks would make it give up its boot marker. With one it waits for a vouch.
-        machines[(leader + 1) % 3].replica.handle(clock(leader + 1, now), Event::Restored);
-        run_on(clock, &mut machines, &mut now, 2, |_| ());
-        machines[leader].replica.handle(clock(leader, now), Event::Vouch);
-        run_on(clock, &mut machines, &mut now, 3, |_| ());
+        run_on(clock, &mut machines, &mut now, 5, |_| ());
         machines[leader].replica.handle(clock(leader, now), empty_batch());
         run_on(clock, &mut machines, &mut now, 1, |_| ());
         let times = machines[leader].history.iter().filter_map(|it| it.executed.block.times());
         let counted = Duration::from_micros(times.map(|it| it.elapsed_us).sum());
-        assert!(counted.abs_diff((15 + counted_s) * SECOND) < SECOND / 10, "{counted:?}");
+        if passed_s == 30 && wall_error_ms < 500 {
+            assert!(counted.abs_diff(45 * SECOND) < SECOND / 10, "{counted:?}");
+        } else {
+            // Nothing bears out its clock, so it cannot rule out a restore.
+            assert_eq!(machines[leader].halt, Some(Halt::Restored(Restored::NoWitness)));
+            assert!(counted <= 10 * SECOND, "{counted:?}");
+        }
     }
 }
 

@@ -275,6 +275,23 @@ fn a_restored_machine_that_no_peer_can_tell_makes_no_majority() {
     assert!(!cluster.serve(&ids[3..]), "a final block is lost");
 }
 
+/// The fourth replica's peers have had its vote, and no heartbeat that it has forgotten.
+#[test]
+fn a_peer_that_has_had_only_the_forgotten_vote_proves_the_restore() {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    cluster.read(ids[0]);
+    cluster.run_with(ALL, SECOND / 10, |it| {
+        let (from, to) = (it.route.from.replica.index(), it.route.to.replica.index());
+        let is_missed = ids[4..].contains(&to) && from != ids[3];
+        !is_missed && (from != ids[3] || !is_heartbeat(it))
+    });
+    cluster.restore(ids[3]);
+    cluster.run(&ids[3..], 3 * SECOND);
+    assert!(matches!(cluster.evidence(ids[3]), Some(Restored::Vote(_))));
+    assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
+}
+
 /// Three reboot in turn while the fourth replica is away. Their raw clocks go on, or start again from `uptime`.
 fn with_rebooted_peers(uptime: Option<Duration>) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::serving();
@@ -400,7 +417,13 @@ fn a_sound_replica_among_rebooted_peers_with_wrong_clocks_waits_for_a_witness_a_
         match remedy {
             0 => cluster.run(&ids[2..], SECOND),
             1 => cluster.wall_leads[ids[4]] -= 60 * SECOND,
-            _ => cluster.tell(ids[3], Event::Vouch),
+            _ => {
+                cluster.tell(ids[3], Event::Vouch);
+                cluster.run(&ids[3..], STEP);
+                assert_eq!(cluster.evidence(ids[3]), Some(Restored::NoWitness));
+                cluster.reboot(ids[3]);
+                cluster.tell(ids[3], Event::Vouch);
+            }
         }
         cluster.run(&ids[3..], 5 * SECOND);
         assert!(cluster.serve(&ids[3..]) && !cluster.status(ids[3]).is_in_doubt, "{remedy}");
