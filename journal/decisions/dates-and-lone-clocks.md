@@ -16,5 +16,4 @@ Letting the wall clocks overrule a paused witness had been tried, and mended nei
 
 ## What was left out
 
-The same work rewrote the rule for restored machines and the paused leader's wait, and made the wall clock the witness of a monotonic one that has too few peers. Those are in [`experiments/doubt`](../../experiments/doubt/README.md), which says what they still lack.
-The last two have since been finished: [the wait](asking-the-date.md) and [the witness](wall-clock-as-witness.md).
+The same work rewrote the rule for restored machines and the paused leader's wait, and made the wall clock the witness of a monotonic one that has too few peers. Those were finished later: [the rule](doubt.md), [the wait](asking-the-date.md) and [the witness](wall-clock-as-witness.md).

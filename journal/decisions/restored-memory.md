@@ -1,6 +1,6 @@
 # How a replica notices that its memory has gone back
 
-**Status:** current.
+**Status:** partly replaced by [one rule of doubt](doubt.md).
 
 **Summary:** A gateway recognises a batch by its bytes. Peers greet a replica with what they remember of its heartbeats and its clock, and a process that has forgotten either restarts by itself as untrusted.
 

@@ -48,7 +48,7 @@ Every call and its end were recorded, and held against a separate model that rep
 | The same, merged with `f60f6b2b` | The upgrade, with those faults and lost disks | 49,256 | 73 | no wrong answer, but **a replica panicked** |
 | The same again | | 49,881 | 74 | no wrong answer, and one false objection |
 
-The last four runs are of [a change that is not merged](../../experiments/doubt/README.md).
+The last four runs are of [a change that was not yet merged](../decisions/doubt.md).
 
 The panic was the rig's doing. Two faults overlapped, so it set the monotonic clock of a running process back by 12 s. The replica exited with 70 in `Path::hear`, which has not changed since 0.3.0.
 The judge also reported a stall in that run, for the time after the load had stopped. The rig now keeps those two faults apart, and the run was repeated.

@@ -1,6 +1,6 @@
 # A replica that was paused for just over half a second stays in doubt for good
 
-**Status:** open.
+**Status:** fixed. [The rule of doubt](../../decisions/doubt.md) restarts a replica that stays in doubt while it could recover.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A peer that had moved to another host accused a sound replica
 
-**Status:** partly fixed.
+**Status:** fixed. [The rule of doubt](../../decisions/doubt.md) uses no uptimes.
 
 ## How it showed
 

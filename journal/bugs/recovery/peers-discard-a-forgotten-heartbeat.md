@@ -1,6 +1,6 @@
 # Peers discard the heartbeat that would expose a restored machine
 
-**Status:** open.
+**Status:** fixed. [The rule of doubt](../../decisions/doubt.md) keeps such a heartbeat until its sender has checked it.
 
 ## How it showed
 

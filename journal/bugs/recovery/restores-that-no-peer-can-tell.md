@@ -1,6 +1,6 @@
 # A restored machine that no peer can tell loses a payment, or hides it from a read
 
-**Status:** open. Four cases are fixed, one attempt failed, and part of the rest is proved to have no fix. Some fixes are left to try.
+**Status:** stated limit. [The rule of doubt](../../decisions/doubt.md) ends every case that left evidence, and the guarantees list the rest.
 
 ## How it showed
 

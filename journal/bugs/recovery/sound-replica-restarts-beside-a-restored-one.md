@@ -10,7 +10,7 @@ Before the changes of 0.4.0 to time, two of 2,000 seeds of that family failed wi
 
 ## Cause
 
-Not found. The trace does not show which peer's reading accuses it. [The rule that would replace this code](../../../experiments/doubt/README.md) is written.
+Not found. The trace does not show which peer's reading accuses it. [The rule of doubt](../../decisions/doubt.md) has since replaced this code.
 
 ## Test
 

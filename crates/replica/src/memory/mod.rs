@@ -22,7 +22,7 @@ mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Height, REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, Term};
+use kestrel_types::{Height, REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet};
 
 pub use self::doubt::Witnesses;
 use self::{
@@ -61,7 +61,8 @@ pub(crate) struct MemoryCheck {
 #[derive(Default)]
 struct Peer {
     heard: Heard,
-    voted: Option<Voted>,
+    /// Its furthest vote, and the series of its clock at the time.
+    voted: Option<(u32, Voted)>,
     /// When it was last challenged.
     challenged_at: Duration,
     /// When that was last for a new link, or for a clock that could not be compared.
@@ -170,15 +171,15 @@ impl MemoryCheck {
                 previous,
                 unanswered: latest.filter(|_| !answers),
                 unchecked: peer.heard.unchecked(to.incarnation).collect(),
-                voted: peer.voted,
+                voted: peer.voted.filter(|_| is_challenged),
             }),
         }))
     }
 
-    /// Whether the peer has had a vote beyond the term and the height that this replica's log has `reached`.
-    pub(crate) fn has_forgotten_vote(&self, greeting: &Greeting, reached: (Term, Height)) -> bool {
-        let voted = greeting.supplement.as_ref().and_then(|it| it.voted);
-        voted.is_some_and(|it| it.series == self.clocks.series && it.reached > reached)
+    /// The vote that a peer repeats, if this replica's log must still reach it.
+    pub(crate) fn binding_vote(&self, greeting: &Greeting) -> Option<Voted> {
+        let (series, vote) = greeting.supplement.as_ref()?.voted?;
+        (series == self.clocks.series).then_some(vote)
     }
 
     /// Checks a message whose ends are both current. Returns it, unless it is dropped or held back.
@@ -201,11 +202,11 @@ impl MemoryCheck {
         }
         let (counts, peer) = (self.counts(from), &mut self.peers[from]);
         let is_cleared = counts && peer.has_answered();
-        if let Some((reached, series)) = envelope.message.reached().zip(self.clocks.series_of(from))
+        if let Some((series, vote)) = self.clocks.series_of(from).zip(envelope.message.as_voted())
             && peer.has_answered()
-            && peer.voted.is_none_or(|it| it.series != series || it.reached < reached)
+            && peer.voted.is_none_or(|(old, last)| old != series || last.reached() < vote.reached())
         {
-            peer.voted = Some(Voted { series, reached });
+            peer.voted = Some((series, vote));
         }
         if let Message::Heartbeat(heartbeat) = &mut envelope.message {
             peer.heard.note((incarnation, heartbeat.sent), envelope.greeting.as_deref(), now);

@@ -1,13 +1,13 @@
 //! Wires in the check that the replica's [memory](crate::memory) has not gone back.
 
-use kestrel_types::{DiskState, Height};
+use kestrel_types::{DiskState, Height, Vote};
 
 use super::Replica;
 use crate::{
     clocks::Clocks,
     interface::{Command, Halt, LogJob, Notice, Restored},
     memory::Witnesses,
-    message::{Envelope, Message, RecoveryRound},
+    message::{Envelope, Greeting, Message, RecoveryRound, Voted},
 };
 
 impl Replica {
@@ -15,9 +15,7 @@ impl Replica {
     pub(super) fn on_current_message(&mut self, envelope: Envelope) {
         let from = envelope.route.from.replica;
         self.note_reliance_on_memory();
-        let reached = (self.log.term(), self.log.chain().end().height);
-        if envelope.greeting.as_ref().is_some_and(|it| self.memory.has_forgotten_vote(it, reached))
-        {
+        if envelope.greeting.as_ref().is_some_and(|it| self.has_forgotten_vote(it)) {
             return self.halt(Halt::Restored(Restored::Vote(from)));
         }
         let mut admitted =
@@ -33,6 +31,16 @@ impl Replica {
             && let Some(envelope) = self.memory.release(from).or_else(|| admitted.take())
         {
             self.deliver(envelope);
+        }
+    }
+
+    fn has_forgotten_vote(&self, greeting: &Greeting) -> bool {
+        let reached = (self.log.term(), self.log.chain().end().height);
+        match self.memory.binding_vote(greeting).filter(|it| it.reached() > reached) {
+            Some(Voted::Block(Vote { claim, signature })) => {
+                self.epochs.verifier().is_signed(&claim, self.shell.peers.me().replica, &signature)
+            }
+            other => other.is_some(),
         }
     }
 

@@ -305,7 +305,7 @@ fn wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it(
             assert!(counted.abs_diff(45 * SECOND) < SECOND / 10, "{counted:?}");
         } else {
             // Nothing bears out its clock, so it cannot rule out a restore.
-            assert_eq!(machines[leader].halt, Some(Halt::Restored(Restored::NoWitness)));
+            assert!(matches!(machines[leader].halt, Some(Halt::Restored(Restored::NoWitness))));
             assert!(counted <= 10 * SECOND, "{counted:?}");
         }
     }
