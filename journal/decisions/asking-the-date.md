@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** A batch of such a leader's own gateway waits until a peer has told the date. Placement and members' choice of gateway count that round trip.
+**Summary:** A batch of such a leader's own gateway waits until its peers have told the date, and a busy gateway among distant sites waits only for the nearest. Placement and members' choice of gateway count that round trip.
 
 ## The problem
 
@@ -15,7 +15,7 @@ The figures are the simulator's, on the reference network with three of seven si
 
 | Option | Outcome |
 |---|---|
-| Wait for a majority's heartbeats | A p99 of 264 ms. It stays as the fallback for a lost question, a peer that knows no date, and a peer of wire version 5. |
+| Wait for a majority's heartbeats | A p99 of 264 ms. Heartbeats still count towards a majority, for a lost question, a peer that knows no date, and a peer of wire version 5. |
 | Wait for the nearest peer's heartbeat, and send those every 7.5 ms | Within 200 ms, but one site was 67 ms above a floor that did not count the wait. Each heartbeat also runs every stage's review, and carries a certificate. |
 | A question and an answer of their own, as first drafted | A p99 of 260 ms, and one site 29 ms above its floor. Any one peer's heartbeat released a batch too, even if it held no date. |
 | The same, with the changes below | **Chosen.** The 35 sets have a p99 of 97 to 195 ms, and the worst site is 3 to 10 ms above its floor. |
@@ -24,7 +24,8 @@ The figures are the simulator's, on the reference network with three of seven si
 - **The wait is left out of the choice of the farthest gateway,** whose messages set the pace of blocks. The leader's own messages are not ready for a block when they arrive.
 - **The Rust client goes back to its own gateway's word on the latencies.** That was the 29 ms. One member of ten opened a spare connection just as the lead moved. The spare's first response had the old leader's floors, and replaced the new ones.
   An idle spare speaks again only after 20 s, and the member's own gateway repeats nothing. The Python client still has that fault, which costs only time.
-- **All peers within 10 ms must answer.** Near machines may share a host, and so a pause. Release 0.3.0 waited for them all, and they cost little.
+- **One peer is enough only where 0.3.0 waited for none.** An idle gateway's batch, and any batch among near peers, still waits for a majority. The draft always took the nearest peer, which may share the leader's host and its pause.
+  A second draft took all near peers, and the independent check found the same hole in it for two replicas to a site.
 
 The wrong guess was that the advertised floor did not count the wait, so that members stayed at the leader's gateway. It did, and nine members of ten had left.
 
@@ -38,4 +39,4 @@ The best leader is also another in 22 of the 35 sets, so the lead often moves on
 The test at a million a second measures from 2.5 to 3 s after the failure, and a move that gains about 4 ms falls into that time. With sites 1 to 4 up it does, and gives the 195 ms.
 With sites 3 to 6 up the lead moves at 2.2 s. That is the set that the first draft failed on, probably because it moved a little later. A change to the timing of a move can bring that failure back.
 
-A leader that was paused together with its nearest peer, which is over 10 ms away, can take that peer's old date. Release 0.3.0 covered that for an idle gateway. It covered no payment through that peer's own gateway.
+A leader that was paused together with its nearest peer can still take that peer's old date for a busy gateway's batch. A payment through that peer's own gateway was never covered.

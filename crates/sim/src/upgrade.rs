@@ -43,6 +43,11 @@ pub(crate) struct Upgrade {
 }
 
 impl Upgrade {
+    /// The machine has gone back to a snapshot, and so runs the process that it ran in the `past`.
+    pub(crate) fn resume(&mut self, replica: ReplicaId, past: &Self) {
+        self.running[replica.index()] = past.running[replica.index()];
+    }
+
     pub(crate) fn draw(seed: u64, replicas: usize, first: RulesVersion, may_plan: bool) -> Self {
         let mut rng = Rng::new(!seed);
         let is_planned = rng.chance(0.25) && may_plan;

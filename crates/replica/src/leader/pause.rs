@@ -2,12 +2,11 @@
 //!
 //! Nothing on that machine shows the pause. A batch from another gateway brings its own date, and a leader that the
 //! others have replaced makes no block final. That leaves the batches of the leader's own gateway, while too few
-//! others are up and in touch to elect a successor. Each of those waits until a peer has told the date, in answer to
-//! a question that was sent after the batch's arrival. That costs the round trip to the nearest peer. Near machines
-//! may have been paused together, and cost little to wait for, so all near peers must answer.
+//! others are up and in touch to elect a successor. Each of those waits until a majority has answered a question
+//! for the date, or a heartbeat, that was sent after its arrival. A peer that ran during the pause tells of it in that answer.
 //!
-//! A question may be lost, and a peer may know no date or speak an older wire version. So a batch also goes on once
-//! a majority has answered a later heartbeat. A peer that ran during the pause tells of it in that answer.
+//! Between distant sites that wait would raise the worst site's latency too far. So there a busy gateway's batch goes on
+//! as soon as one peer has told the date.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,9 +18,11 @@ use crate::{context::Context, message::Standing};
 const NEAR_ROUND_TRIP_MAX: Duration = Duration::from_millis(10);
 /// A peer that has been silent for less is taken to be up, since full links delay heartbeats.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A gateway is busy while its batches follow each other within this time.
+const BUSY_GAP_MAX: Duration = Duration::from_millis(100);
 
 /// Whether the other voters make no majority without this one.
-pub(super) fn is_indispensable(cx: &Context<'_>) -> bool {
+fn is_indispensable(cx: &Context<'_>) -> bool {
     others_up(cx).len() < cx.quorum()
         || cx.peers.parted_since().is_some_and(|since| cx.now >= since + SILENCE_MAX)
 }
@@ -45,27 +46,41 @@ fn others_up(cx: &Context<'_>) -> ReplicaSet {
     cx.peers.others().filter(is_up).collect()
 }
 
-/// For how long a batch waits for the date, given the round trips to the leader's peers.
+/// For how long a busy gateway's batch waits for the date, given the round trips to the peers of a bare majority's leader.
 pub(crate) fn wait_for_date(round_trips: impl Iterator<Item = Duration> + Clone) -> Duration {
-    let near = round_trips.clone().filter(|it| *it <= NEAR_ROUND_TRIP_MAX);
-    near.max().or(round_trips.min()).unwrap_or_default()
+    let farthest = round_trips.clone().max().filter(|it| *it <= NEAR_ROUND_TRIP_MAX);
+    farthest.or(round_trips.min()).unwrap_or_default()
 }
 
-/// The latest arrival at which a batch of the leader's own gateway may now be ordered. `answered` has the latest
-/// question for the date that each peer has answered.
-pub(super) fn cleared_until(
-    answered: &BTreeMap<ReplicaId, Duration>,
-    cx: &Context<'_>,
-) -> Option<Duration> {
-    if !is_indispensable(cx) {
-        return Some(cx.now);
-    }
-    let is_near = |id: &_| cx.peers.round_trip(*id).is_some_and(|it| it <= NEAR_ROUND_TRIP_MAX);
-    let near = others_up(cx).iter().filter(is_near).map(|id| answered.get(&id).copied()).min();
-    let by_dates = near.unwrap_or_else(|| answered.values().max().copied());
+/// A batch's wait for the date.
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    pub(super) since: Duration,
+    needs_majority: bool,
+}
 
-    let theirs = cx.peers.live(cx.now).filter_map(|(_, it)| it.answers);
-    let mut heartbeats = Vec::from_iter(theirs.chain([cx.now]));
-    heartbeats.sort_unstable();
-    by_dates.max(heartbeats.into_iter().nth_back(cx.quorum() - 1))
+impl Wait {
+    /// The wait of a batch that arrives now, if it must wait. The gateway's previous one came at that time.
+    pub(super) fn new(previous: Duration, cx: &Context<'_>) -> Option<Self> {
+        let is_near = |(id, _)| cx.peers.round_trip(id) <= Some(NEAR_ROUND_TRIP_MAX);
+        is_indispensable(cx).then(|| Self {
+            since: cx.now,
+            needs_majority: cx.now > previous + BUSY_GAP_MAX || cx.peers.live(cx.now).all(is_near),
+        })
+    }
+
+    /// `answered` has the latest question for the date that each peer has answered.
+    pub(super) fn is_over(
+        self,
+        answered: &BTreeMap<ReplicaId, Duration>,
+        cx: &Context<'_>,
+    ) -> bool {
+        let is_late = |at: Option<Duration>| at >= Some(self.since);
+        let has_told = |id| is_late(answered.get(&id).copied());
+        let witnesses =
+            cx.peers.live(cx.now).filter(|(id, it)| has_told(*id) || is_late(it.answers));
+        !self.needs_majority && cx.peers.others().any(has_told)
+            || witnesses.count() + 1 >= cx.quorum()
+            || !is_indispensable(cx)
+    }
 }

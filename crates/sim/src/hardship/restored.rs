@@ -204,6 +204,7 @@ impl World {
             machine.wall.lose(lost);
         }
         self.port(victim).resume(past.port(victim));
+        self.upgrade.resume(victim, &past.upgrade);
         self.note_restored_log(victim, &mut past);
         self.wake_all(victim);
         // A process that was shutting down goes on doing so.

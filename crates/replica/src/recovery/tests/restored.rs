@@ -439,15 +439,18 @@ fn a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway() {
 }
 
 #[test]
-fn a_leader_that_was_paused_together_with_a_near_peer_dates_no_batch_of_its_own_gateway() {
-    let mut cluster = Cluster::serving();
-    let up = &cluster.by_role()[..4];
-    cluster.run(up, 5 * SECOND);
-    cluster.pass(&up[2..], 20 * SECOND);
-    let end = cluster.status(up[0]).ordered;
-    cluster.tell(up[0], empty_batch());
-    cluster.run(&up[..2], SECOND / 20);
-    assert_eq!(cluster.status(up[0]).ordered, end, "the batch is backdated");
+fn a_leader_that_was_paused_together_with_a_peer_dates_no_batch_of_its_idle_gateway() {
+    for delay in [Duration::ZERO, FAR] {
+        let mut cluster = Cluster::serving();
+        let up = &cluster.by_role()[..4];
+        cluster.delay = delay;
+        cluster.run(up, 5 * SECOND);
+        cluster.pass(&up[2..], 20 * SECOND);
+        let end = cluster.status(up[0]).ordered;
+        cluster.tell(up[0], empty_batch());
+        cluster.run(&up[..2], SECOND / 10);
+        assert_eq!(cluster.status(up[0]).ordered, end, "{delay:?}: the batch is backdated");
+    }
 }
 
 /// A peer of an older release is sent no question.
