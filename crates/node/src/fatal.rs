@@ -38,16 +38,24 @@ pub enum Fatal {
          here again only if it no longer runs there"
     )]
     Replaced,
-    /// The process's memory may have gone back. Its boot marker is void, and it starts again by itself.
-    #[error(
-        "this machine was paused or restored from a snapshot: {0}. The replica starts again, and \
-         recovers as after a reboot. If the machine was restored, do not vouch for it"
-    )]
+    /// The process's memory may have gone back. It starts again by itself, without its boot marker unless it was vouched for.
+    #[error(fmt = describe_restored)]
     Restored(Restored),
     /// This replica cannot reproduce what a majority certified, although every checksum passes. The
     /// fault may be in its files, or in the program, the settings or the genesis.
     #[error("{0}. {DIVERGED}")]
     Diverged(String),
+}
+
+fn describe_restored(evidence: &Restored, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+    match evidence {
+        Restored::Vouched => write!(f, "{evidence}, and its machine may have been paused"),
+        _ => write!(
+            f,
+            "this machine was paused or restored from a snapshot: {evidence}. The replica starts again, and \
+             recovers as after a reboot. If the machine was restored, do not vouch for it"
+        ),
+    }
 }
 
 impl From<io::Error> for Fatal {

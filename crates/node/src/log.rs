@@ -2,7 +2,7 @@
 
 use std::{io, mem, time::Duration};
 
-use kestrel_replica::{Event, Halt, LogJob};
+use kestrel_replica::{Event, Halt, LogJob, Restored};
 use kestrel_store::{Disk, Log};
 use kestrel_types::{BlockId, Height, Record};
 
@@ -114,7 +114,9 @@ impl<D: Disk> Worker for LogWorker<D> {
                     return Err(Fatal::Replaced);
                 }
                 LogWork::Halt(Halt::Restored(evidence)) => {
-                    self.log.void_boot_marker()?;
+                    if evidence != Restored::Vouched {
+                        self.log.void_boot_marker()?;
+                    }
                     if evidence.is_certain() {
                         self.log.went_back("its machine was restored from a snapshot")?;
                     }

@@ -124,8 +124,6 @@ pub(crate) struct Process {
     pub(crate) may_answer: bool,
     /// If it came out of a snapshot of its machine: its monotonic clock then, and the time that it lost.
     pub(crate) resumed: Option<(Duration, Duration)>,
-    /// Whether the operator has vouched for it while it was in doubt, which restarts it.
-    pub(crate) is_vouched_in_doubt: bool,
     pub(crate) miscomputes: bool,
     /// By the hash of each right header: that of its own, and the height at which they parted.
     pub(crate) wrong_headers: BTreeMap<Digest, (Digest, Height)>,
@@ -167,7 +165,6 @@ impl Process {
             was_trusted_in: Vec::new(),
             may_answer: false,
             resumed: None,
-            is_vouched_in_doubt: false,
             miscomputes: false,
             wrong_headers: BTreeMap::new(),
             term: status.term,

@@ -22,7 +22,7 @@ mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Height, REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet};
+use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet};
 
 pub use self::doubt::Witnesses;
 use self::{
@@ -293,6 +293,13 @@ impl MemoryCheck {
     /// Why it is in doubt, if it must wait for another replica or for a vouch.
     pub(crate) fn lasting_doubt(&self) -> Option<Restored> {
         self.doubt.lasting()
+    }
+
+    /// The operator says that this machine was not restored. Returns what the next process is to start from.
+    pub(crate) fn vouched(&self) -> (Clocks, Witnesses) {
+        let mut clocks = self.clocks;
+        clocks.series = clocks.series.wrapping_add(1);
+        (clocks, Witnesses::default())
     }
 
     /// Compares what a replica remembers of this process with its own memory.

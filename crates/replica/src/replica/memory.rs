@@ -101,6 +101,13 @@ impl Replica {
         self.shell.commands.push(Command::Log(LogJob::GiveUpAbove(rival.previous())));
     }
 
+    /// The machine may have been paused, so the date and the batches of this process may be old. It keeps its boot
+    /// marker, or its peers would take it for rebooted, and might doubt their own clocks in turn.
+    pub(super) fn on_vouch_in_doubt(&mut self) {
+        self.save_clocks(Some(self.memory.vouched()));
+        self.halt(Halt::Restored(Restored::Vouched));
+    }
+
     pub(super) fn remember_survey(&mut self) {
         self.note_reliance_on_memory();
         let current_at = self.current_at().filter(|_| !self.is_between_epochs());

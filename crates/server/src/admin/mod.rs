@@ -400,10 +400,7 @@ async fn vouch(State(admin): State<Arc<Admin>>, headers: HeaderMap) -> (StatusCo
     if status.is_in_doubt {
         tracing::warn!("the operator vouches that this replica's machine was not restored");
         admin.dispatcher.tell_replica(Event::Vouch);
-        return (
-            StatusCode::SERVICE_UNAVAILABLE,
-            "it restarts first, and then needs another vouch",
-        );
+        return (StatusCode::SERVICE_UNAVAILABLE, "it is restarting: see `kestrel status`");
     }
     if status.standing != Standing::Recovering {
         return (StatusCode::OK, "it is trusted already");

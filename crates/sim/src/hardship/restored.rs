@@ -86,9 +86,8 @@ impl World {
     pub(crate) fn may_stop_for_its_memory(&self, replica: ReplicaId, fatal: &Fatal) -> bool {
         let machine = &self.machines[replica.index()];
         let was_restored = self.restore.is_some() && machine.is_memory_in_doubt();
-        let is_vouched = machine.process.as_ref().is_some_and(|it| it.is_vouched_in_doubt);
         match fatal {
-            Fatal::Restored(Restored::LostTime(_) | Restored::NoWitness) if is_vouched => true,
+            Fatal::Restored(Restored::Vouched) => true,
             Fatal::Restored(_) | Fatal::Replaced if was_restored => true,
             Fatal::Restored(Restored::LostTime(_)) => machine.raw.lost(self.now()) > LOST_TIME_MAX,
             // Only a wrong clock keeps a peer that has rebooted from bearing out this machine's.

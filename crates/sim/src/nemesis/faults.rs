@@ -171,7 +171,6 @@ impl World {
         }
         let is_refused = status.disk_state == DiskState::Stale && !status.is_in_doubt;
         if machine.is_intact() || is_refused {
-            machine.process.iter_mut().for_each(|it| it.is_vouched_in_doubt |= status.is_in_doubt);
             self.tell(replica, Event::Vouch);
         }
     }

@@ -287,6 +287,8 @@ fn a_peer_that_has_had_only_the_forgotten_vote_proves_the_restore() {
         !is_missed && (from != ids[3] || !is_heartbeat(it))
     });
     cluster.restore(ids[3]);
+    // The links that have carried anything since the snapshot are made anew.
+    ids[4..].iter().for_each(|id| cluster.tell(*id, Event::Accepted(ReplicaId(ids[3] as u8))));
     cluster.run(&ids[3..], 3 * SECOND);
     assert!(matches!(cluster.evidence(ids[3]), Some(Restored::Vote(_))));
     assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
@@ -420,9 +422,10 @@ fn a_sound_replica_among_rebooted_peers_with_wrong_clocks_waits_for_a_witness_a_
             _ => {
                 cluster.tell(ids[3], Event::Vouch);
                 cluster.run(&ids[3..], STEP);
-                assert_eq!(cluster.evidence(ids[3]), Some(Restored::NoWitness));
-                cluster.reboot(ids[3]);
-                cluster.tell(ids[3], Event::Vouch);
+                assert_eq!(cluster.evidence(ids[3]), Some(Restored::Vouched));
+                let clock = cluster.clock(ids[3]);
+                cluster.machines[ids[3]].halt = None;
+                cluster.machines[ids[3]].restart_as_one_of(7, clock);
             }
         }
         cluster.run(&ids[3..], 5 * SECOND);
