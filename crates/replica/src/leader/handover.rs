@@ -114,11 +114,12 @@ impl Handover {
 
     /// How long staying takes to cost members as much as moving would. Waiting that long never costs
     /// more than twice the best choice, whether or not the replica that tipped the map tips it back.
-    /// An idle cluster need not wait, unless the gain may be only noise.
+    /// An idle cluster need not wait, unless the gain may be only noise. Nor does a bare majority, which usually
+    /// has another best leader: it stalls at once, with the failure that made it, and not in the calm afterwards.
     fn payback_time(&self, map: &Map, to: ReplicaId, cx: &Context<'_>) -> Duration {
         let gain = map.worst_floor(cx.id()).saturating_sub(map.worst_floor(to)).max(GAIN_MIN);
         let is_busy = self.ends.front().map(|it| it.1) != self.ends.back().map(|it| it.1);
-        let stall = if is_busy || gain < 2 * cx.peers.uncertainty(cx.now) {
+        let stall = if is_busy && !map.is_bare_majority() || gain < 2 * cx.peers.uncertainty(cx.now) {
             MOVE_STALL
         } else {
             Duration::ZERO
