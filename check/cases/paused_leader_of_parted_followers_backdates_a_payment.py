@@ -48,14 +48,16 @@ with site.losing_packets():
 
 until("the doubt", lambda: "its clock has lost" in (site.home / f"{leader}.log").read_text())
 time.sleep(3)
-settings = [
-    "--config",
-    site.dir / f"replica-{leader}/replica.toml",
-    "--set",
-    f'witness_dir="{site.memory}/a{leader}"',
-]
-until("the vouch", lambda: site.cli("vouch", *settings)[0] == 0)
-assert site.ready(leader, peer)
+
+
+def vouch(i):
+    settings = ["--config", site.dir / f"replica-{i}/replica.toml", "--set", f'witness_dir="{site.memory}/a{i}"']
+    return site.cli("vouch", *settings)[0] == 0
+
+
+until("the vouch", lambda: vouch(leader))
+# If the leader has come back as rebooted, its wrong wall clock puts a follower that hears nobody else in doubt.
+until("the service", lambda: vouch(peer) and site.ready(leader, peer, seconds=5))
 print(answer := site.api(peer, "/v1/transfers", body))
 behind_s = sent - site.date_of(peer, answer["height"])
 verdict(behind_s > 5 and f"the payment is dated {behind_s:.1f} s before it was first sent")
