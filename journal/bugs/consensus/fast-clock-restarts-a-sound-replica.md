@@ -1,6 +1,6 @@
 # One fast clock makes a sound replica give up its boot marker
 
-**Status:** open.
+**Status:** fixed. [The rule of doubt](../../decisions/doubt.md) counts only the time in which enough peers have answered.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A sound replica restarts after one peer's restore and the other's reboot
 
-**Status:** open.
+**Status:** fixed. The code that accused it is gone, and no seed shows it under the rule of doubt.
 
 ## How it showed
 
