@@ -11,4 +11,4 @@ The independent check read each of the first six changes against the old test, a
 | `fast_clock_without_witnesses_ends_a_hold_early.py` | It was expected to fail, and now holds. |
 | The tests of a link's greeting | It names wire versions 5 and 6. |
 | The oracle of upgrades | A machine that is restored with its memory now runs the release that it ran at the snapshot. In `restored-memory` 17 it had been rolled back in between, and the oracle blamed the newer process for rules that the older release lacks. |
-| The list of failing seeds | The question for the date redraws them. `fast-clock` 75, 96 and 118 replace 1 and 37: in each, a sound replica restarts some seconds after another's clock began to gain. `restored-memory` 42 and 125 no longer fail, which is no fix. |
+| The list of failing seeds | The question for the date redraws them. `fast-clock` 75 and 118 replace 1 and 37: in each, a sound replica restarts some seconds after another's clock began to gain. `restored-memory` 42 and 125 no longer fail, which is no fix. |
