@@ -6,6 +6,8 @@ The rebooted peers have no reading of its clock, so only their wall clocks can t
 and the four must then settle.
 """
 
+import contextlib
+import http.client
 import signal
 import struct
 import sys
@@ -58,6 +60,15 @@ if not is_control:
 cluster.running[3].send_signal(signal.SIGCONT)
 
 eventually(lambda: has_doubted() or settles(2))
+# A doubt can end.
+watched_until = time.monotonic() + 3
+while not is_control and time.monotonic() < watched_until:
+    time.sleep(0.5)
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        payment = {"client": "1", "seq": "2", "from": "101", "to": "205", "amount": "1"}
+        if cluster.call(4, "/v1/transfers", payment, 1).get("verdict") == "settled":
+            print("BUG: the four settle a payment")
+            sys.exit(1)
 is_bug = has_doubted() == is_control
 print(f"BUG: replica 3 has {'' if is_control else 'not '}doubted its clock" if is_bug else "holds")
 sys.exit(is_bug)

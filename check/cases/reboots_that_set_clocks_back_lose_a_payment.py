@@ -70,8 +70,10 @@ until("the meeting", lambda: has_doubted() or "leads term" in (site.home / "3.lo
 # A time service corrects every wall clock.
 for i in 3, 4, 5, 6:
     site.clocks[i][WALL] = 1000 * lost_s * (i == 3)
-posts, settled = [], []
-while not settled and not has_doubted():
+# A doubt can end, so the payment is sent 15 more times.
+posts, settled, since_doubt = [], [], 0
+while not settled and since_doubt < 15:
+    since_doubt += has_doubted()
     assert len(posts) < 300, "neither a payment nor a doubt"
     posts.append(site.post_in_background(4, transfer(101, 205, 5, client=1, seq=2)))
     time.sleep(0.2)

@@ -2,8 +2,8 @@
 """A machine's clock loses time while its only peer in touch reboots. Its process restarts before it meets that peer.
 
 Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore makes no majority. Only the
-peer's wall clock gives it away, together with what the last process has saved. With --control no time is lost, and the two
-must then settle.
+peer's wall clock gives it away, together with what the last process has saved. With --control no time is lost, and the
+two must then settle.
 """
 
 import contextlib
@@ -41,4 +41,10 @@ def settles():
 
 
 until("a payment or a doubt", lambda: has_doubted() or settles())
+# A doubt can end.
+watched_until = time.monotonic() + 3
+while not IS_CONTROL and time.monotonic() < watched_until:
+    time.sleep(0.5)
+    if settles():
+        verdict("the two settle a payment")
 verdict(has_doubted() == IS_CONTROL and f"replica 0 has {'' if IS_CONTROL else 'not '}doubted its clock")

@@ -13,3 +13,7 @@
 | `wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it` | A leader whose clock nothing bears out now gives up its boot marker, and must have counted no time. A wall clock that is 0.4 s off shows that nothing is added. |
 | The simulator's oracle | A replica may restart for want of a witness only if some clock has been wrong, or after a vouch while it was in doubt. The operator vouches for a trusted replica only if some clock has been wrong. |
 | The list of failing seeds | Redrawn. |
+| `paused_leader_of_parted_followers_backdates_a_payment.py` | The operator also vouches for the follower, which the rebooted leader's wrong wall clock puts in doubt. |
+
+The independent check read each change against the old test, but for that last one. It found that `rebooted_peers_overlook_lost_time.py`, `restarted_process_overlooks_lost_time.py` and `reboots_that_set_clocks_back_lose_a_payment.py`
+had become weaker, since they ended at the doubt, and a doubt can end. They now go on paying. It agrees with the other rows.
