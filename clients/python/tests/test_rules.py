@@ -72,6 +72,14 @@ def test_the_gateway_is_the_replica_of_least_total_latency_and_one_spare_is_kept
     assert (network.gateway(), network.open()) == (2, {1, 2})
 
 
+def test_a_gateway_that_two_others_beat_only_slightly_keeps_one_spare() -> None:
+    network = Network([2, 2, 2, 2], latencies_ms=[10, 20, 20, 20])
+    network.latencies_ms = [10, 9, 9, 20]
+    network.say(0, gateways=network.listing())
+    network.run(3000)
+    assert (network.gateway(), network.open()) == (0, {0, 1})
+
+
 def test_a_gateway_that_is_only_slow_is_never_left() -> None:
     network = Network([2, 10, 20])
     network.route.replicas[0].sent(network.now_ms / 1e3, 1)

@@ -227,13 +227,16 @@ class Route:
 
         def rank(replica: Replica) -> tuple[bool, float, float]:
             probation = replica.probation_since if now < replica.probation_until else -math.inf
-            if replica is self.gateway:
-                return False, probation, replica.cost() - BETTER_BY_S
-            return not replica.is_listed, probation, replica.cost()
+            is_down = not replica.is_listed and replica is not self.gateway
+            return is_down, probation, self._cost(replica)
 
         if self.gateway and not self.gateway.is_usable():
             self.gateway.probation_until = math.inf
         self.gateway = min(self.usable(), key=rank, default=None)
+
+    def _cost(self, replica: Replica) -> float:
+        """The gateway stays ahead of those that are only slightly better."""
+        return replica.cost() - (BETTER_BY_S if replica is self.gateway else 0.0)
 
     def _wanted(self, now: float) -> set[int]:
         """The gateway, a spare, what reads need, and any that would be better if it served."""
@@ -241,7 +244,7 @@ class Route:
             return {replica.id for replica in self.replicas}
         wanted, sound = {self.gateway.id}, list[Replica]()
         kept = max([KEPT, *(count for count, until in self._needed_until.items() if now < until)])
-        for replica in sorted(self.replicas, key=Replica.cost):
+        for replica in sorted(self.replicas, key=self._cost):
             if len(sound) == kept:
                 break
             # Every client of a replica that failed needs a new spare at the same moment.
