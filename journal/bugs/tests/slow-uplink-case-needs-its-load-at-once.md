@@ -1,6 +1,6 @@
 # The case of a slow uplink needs its whole load in the first five seconds
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -14,8 +14,8 @@ The rate was still rising, so a later sample would probably have passed. That wa
 
 ## Fix
 
-None. The case could wait for five seconds that carry the load, and keep the same threshold.
+The case waits for five seconds that carry the load, and keeps the same threshold.
 
 ## Test
 
-The case itself, which passes on a machine that is not starved.
+The case itself.
