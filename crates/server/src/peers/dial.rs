@@ -115,8 +115,12 @@ impl Peers {
     /// The observers whose peer port takes no connection from here. They would be of no use as voters.
     pub(crate) async fn unreachable_observers(&self) -> Vec<ReplicaId> {
         let fails = async |id| {
-            let connected = timeout(HANDSHAKE_MAX, TcpStream::connect(self.address_of(id))).await;
-            (!matches!(connected, Ok(Ok(_)))).then_some(id)
+            let connects = async |it| {
+                matches!(timeout(HANDSHAKE_MAX, TcpStream::connect(it)).await, Ok(Ok(_)))
+            };
+            let dials = self.look_up(id).await.unwrap_or_default().into_iter().map(connects);
+            let mut dials = futures_util::stream::FuturesUnordered::from_iter(dials);
+            (!futures_util::StreamExt::any(&mut dials, std::future::ready).await).then_some(id)
         };
         let observers = self.identity.membership().roster.observers().without(self.id);
         futures_util::future::join_all(observers.iter().map(fails))
