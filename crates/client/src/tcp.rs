@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, IoSlice},
-    net::SocketAddr,
     pin::Pin,
     sync::{
         Arc,
@@ -51,7 +50,7 @@ pub(crate) struct Tcp {
 
 impl Tcp {
     pub(crate) async fn connect(address: &str, answered: Answered) -> io::Result<Self> {
-        let stream = dial_any(lookup_host(address).await?).await?;
+        let stream = dial(address).await?;
         stream.set_nodelay(true)?;
         probe_after(&stream, PROBE_INTERVAL)?;
         Ok(Self { stream, answered: Some(answered) })
@@ -64,10 +63,10 @@ impl Tcp {
     }
 }
 
-/// Dials each address as soon as the one before has failed or is late, and takes the first that answers. That is Happy
-/// Eyeballs (RFC 8305).
-async fn dial_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
-    let (mut addresses, mut dials) = (addresses.peekable(), FuturesUnordered::new());
+/// Dials each address of `HOST:PORT` as soon as the one before has failed or is late, and takes the first that answers.
+/// That is Happy Eyeballs (RFC 8305).
+pub async fn dial(name: &str) -> io::Result<TcpStream> {
+    let (mut addresses, mut dials) = (lookup_host(name).await?.peekable(), FuturesUnordered::new());
     let mut failure = io::Error::other("the name has no address");
     loop {
         dials.extend(addresses.next().map(|it| timeout(SYN_WAIT_MAX, TcpStream::connect(it))));

@@ -11,7 +11,7 @@ use kestrel_client::{Client, Profile, ping_replica, refresh_profile};
 use kestrel_server::{Config, name_replicas};
 use kestrel_store::history::StoredBlock;
 use kestrel_types::{Batch, ClusterKeys, Header, Height, MemberId, ReplicaId, codec};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 
 use super::old_disks::{decode, disks, holds_requests, is_later, later_on_disk, matters};
 use crate::{
@@ -204,7 +204,7 @@ async fn search_replica(
     end: &Header,
 ) -> Option<Result<Later>> {
     let (layout, address) = (old.layout(), profile.all_replicas()[id].address.clone());
-    timeout(PING_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
+    kestrel_client::dial(&address).await.ok()?;
     let ping = timeout(PING_TIMEOUT, ping_replica(profile, certificate, id)).await;
     let Ok(ping) = ping else {
         return Some(Err(anyhow!("its port is open, and it does not answer. It may be paused")));
