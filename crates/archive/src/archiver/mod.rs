@@ -33,7 +33,10 @@ use parking_lot::Mutex;
 
 use self::{execute::Executor, floor::Floor, report::Progress, source::Source};
 pub use self::{floor::Retention, report::Report, source::Connect};
-use crate::{Alarm, AlarmKind, Archive, Location, Unsuitable, storage::Copies};
+use crate::{
+    Alarm, AlarmKind, Archive, Location, Unsuitable,
+    storage::{Copies, SlowLine},
+};
 
 /// The pause before a call is tried again. That before a new session doubles up to the second figure.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -234,7 +237,9 @@ impl Session<'_> {
     fn persist<T>(&self, mut write: impl FnMut() -> Result<T>) -> Result<T> {
         loop {
             match write() {
-                Err(error) if !self.options().once => self.progress().note_error(&error),
+                Err(error) if !self.options().once || error.is::<SlowLine>() => {
+                    self.progress().note_error(&error)
+                }
                 result => return result,
             }
             self.pause(RETRY_PAUSE)?;

@@ -238,15 +238,13 @@ pub(super) fn serve(progress: Arc<Progress>, listener: TcpListener) -> Result<()
 
 #[cfg(test)]
 mod tests {
-    use object_store::memory::InMemory;
-
     use super::*;
-    use crate::{Location, Medium};
+    use crate::Location;
 
     #[test]
     fn a_stalled_archive_lags_although_the_ledgers_date_is_ahead() -> Result<()> {
-        let (store, medium) = (Arc::new(InMemory::new()), Medium::Replicated);
-        let copies = Copies::new(vec![Location { name: "memory".into(), store, medium }])?;
+        let home = tempfile::tempdir()?;
+        let copies = Copies::new(vec![Location::open(home.path().to_str().unwrap())?])?;
         let progress = Progress::new(Arc::new(copies), ClusterId::default());
         let tomorrow = UNIX_EPOCH.elapsed()? + Duration::from_hours(24);
         let time = Timestamp(tomorrow.as_micros() as u64);

@@ -6,25 +6,24 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use kestrel_types::codec;
-use object_store::{ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::location::{Location, require_safe};
+use super::{
+    calls::Part,
+    location::{Location, require_safe},
+};
 use crate::RUNTIME;
 
 /// Begins every object.
 const MAGIC: [u8; 8] = *b"KSTL-ARC";
 const VERSION: u32 = 1;
-/// A location that hangs counts as failing after this long, so that the others go on.
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// So many of the newest objects are looked for again and again, and at most so many wait for a first look.
 const RECENT_KEPT: usize = 8;
 const RECENT_MAX: usize = 256;
@@ -33,11 +32,6 @@ const RECENT_MAX: usize = 256;
 #[derive(Debug, thiserror::Error)]
 #[error("{0} is damaged or missing in every copy of the archive")]
 pub(crate) struct Lost(String);
-
-/// A call to a location failed. That may pass, or be a bad sector that never does.
-#[derive(Debug, thiserror::Error)]
-#[error("cannot use {0}: {1}")]
-pub(crate) struct Unusable(String, String);
 
 /// The contents of one directory, in all locations together.
 #[derive(Default)]
@@ -73,19 +67,6 @@ pub(super) fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
     numbers.filter(|_| hash.len() == 32)?.try_into().ok()
 }
 
-/// Makes a call that carries so many `bytes`.
-async fn call<T>(
-    location: &Location,
-    bytes: usize,
-    call: impl Future<Output = object_store::Result<T>>,
-) -> Result<T> {
-    let result = async {
-        anyhow::Ok(tokio::time::timeout(location.patience(bytes).min(CALL_TIMEOUT), call).await??)
-    };
-    // The library's errors already quote their causes.
-    result.await.map_err(|error| Unusable(location.to_string(), error.to_string()).into())
-}
-
 /// Returns `None` if the object is absent or damaged. One wrong answer is not enough to show that.
 async fn read(location: &Location, name: &str) -> Result<Option<Bytes>> {
     match read_once(location, name).await? {
@@ -95,15 +76,7 @@ async fn read(location: &Location, name: &str) -> Result<Option<Bytes>> {
 }
 
 async fn read_once(location: &Location, name: &str) -> Result<Option<Bytes>> {
-    let get = async {
-        match location.store.get(&name.into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => found.map(Some),
-        }
-    };
-    let Some(found) = call(location, 0, get).await? else { return Ok(None) };
-    let bytes = call(location, found.meta.size as usize, found.bytes()).await?;
-    Ok(Some(bytes).filter(|bytes| name.ends_with(&hash(bytes))))
+    Ok(location.get(name).await?.filter(|bytes| name.ends_with(&hash(bytes))))
 }
 
 impl Copies {
@@ -157,8 +130,7 @@ impl Copies {
 
     async fn write(&self, location: &Location, name: &str, bytes: &Bytes) -> Result<()> {
         let write = async {
-            call(location, bytes.len(), location.store.put(&name.into(), bytes.clone().into()))
-                .await?;
+            location.put(name, bytes).await?;
             let copy = read(location, name).await?;
             copy.map(drop).with_context(|| format!("{location} did not keep {name} as written"))
         };
@@ -224,20 +196,27 @@ impl Copies {
 
     /// Lists a directory. If it `may_skip` locations that fail, it needs only one answer.
     pub(crate) fn list(&self, directory: &str, may_skip: bool) -> Result<Listing> {
-        let (path, mut listing) = (Path::from(directory), Listing::default());
-        let list =
-            self.locations.iter().map(|it| call(it, 0, it.store.list_with_delimiter(Some(&path))));
+        self.list_part(directory, Part::ALL, may_skip)
+    }
+
+    /// Lists at least that part of a directory.
+    pub(super) fn list_part(
+        &self,
+        directory: &str,
+        part: Part<'_>,
+        may_skip: bool,
+    ) -> Result<Listing> {
+        let mut listing = Listing::default();
+        let list = self.locations.iter().map(|it| it.list(directory, part));
         let mut answers = RUNTIME.block_on(join_all(list));
         if may_skip && answers.iter().any(Result::is_ok) {
             answers.retain(Result::is_ok);
         }
         for answer in answers {
             let answer = answer?;
-            listing.directories.extend(answer.common_prefixes.into_iter().map(String::from));
-            // Other programs leave files too.
-            let is_ours = |name: &Path| name.extension().is_some_and(|hash| hash.len() == 32);
-            for object in answer.objects.into_iter().filter(|it| is_ours(&it.location)) {
-                listing.objects.entry(object.location.into()).or_default().push(object.size);
+            listing.directories.extend(answer.directories);
+            for (name, size) in answer.objects {
+                listing.objects.entry(name).or_default().push(size);
             }
         }
         Ok(listing)
@@ -284,15 +263,8 @@ impl Copies {
 
     /// Moves what is left of a lost object to `damaged/`, where readers do not look.
     pub(crate) fn set_aside(&self, name: &str) -> Result<()> {
-        let (from, to) = (Path::from(name), Path::from(format!("damaged/{name}")));
-        self.locations.iter().try_for_each(|location| {
-            RUNTIME.block_on(call(location, 0, async {
-                match location.store.rename(&from, &to).await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(()),
-                    result => result,
-                }
-            }))
-        })?;
+        let to = format!("damaged/{name}");
+        self.locations.iter().try_for_each(|it| RUNTIME.block_on(it.rename(name, &to)))?;
         self.forget(name);
         Ok(())
     }

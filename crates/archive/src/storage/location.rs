@@ -12,11 +12,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_store::{RealDisk, backup::MANIFEST};
 use object_store::{
-    ObjectStore, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    ClientConfigKey, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, Checksum},
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
+
+use super::calls::{Backend, Bucket, Doublings};
 
 /// As many as the replicas that hold a transfer when it is acknowledged, so that any three may fail.
 const DEVICES_MIN: usize = 4;
@@ -40,9 +42,11 @@ pub struct Location {
     /// What the operator calls it.
     pub name: String,
     /// Its objects. A write must be durable once it returns.
-    pub store: Arc<dyn ObjectStore>,
+    pub(super) store: Arc<dyn ObjectStore>,
     /// What they are stored on.
     pub medium: Medium,
+    pub(super) backend: Arc<Backend>,
+    pub(super) doublings: Arc<Doublings>,
 }
 
 impl fmt::Display for Location {
@@ -60,7 +64,9 @@ impl Location {
             None => {
                 ensure!(Path::new(name).is_dir(), "there is no directory {name}");
                 let store = Arc::new(LocalFileSystem::new_with_prefix(name)?.with_fsync(true));
-                Ok(Self { name: name.into(), store, medium: Medium::Directory(name.into()) })
+                let backend = Arc::new(Backend::Directory(fs::canonicalize(name)?));
+                let medium = Medium::Directory(name.into());
+                Ok(Self { name: name.into(), store, medium, backend, doublings: Arc::default() })
             }
         }
     }
@@ -97,18 +103,6 @@ impl Location {
         directories.try_for_each(|it| fs::File::open(root.join(it))?.sync_all())
     }
 
-    /// How long a call that carries so many bytes may take. Idle packs must not wait long for a bucket that hangs,
-    /// since they hold up the other copies.
-    pub(super) fn patience(&self, bytes: usize) -> Duration {
-        const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
-        match self.medium {
-            Medium::Replicated | Medium::Store(_) => {
-                Duration::from_secs(30 + bytes as u64 / BYTES_PER_SECOND_MIN)
-            }
-            _ => Duration::MAX,
-        }
-    }
-
     fn bucket(path: &str, builder: AmazonS3Builder) -> Result<Self> {
         let (name, (bucket, prefix)) =
             (format!("s3://{path}"), path.split_once('/').unwrap_or((path, "")));
@@ -129,22 +123,34 @@ impl Location {
         );
         let endpoint =
             [Key::S3Endpoint, Key::Endpoint].iter().find_map(|it| builder.get_config_value(it));
-        let medium =
-            endpoint.filter(|it| !is_amazons(it)).map_or(Medium::Replicated, Medium::Store);
+        // Amazon keeps a directory bucket in one zone.
+        let is_zonal = bucket.ends_with("--x-s3");
+        let medium = match endpoint.filter(|it| !is_amazons(it)) {
+            None if is_zonal => Medium::Store(bucket.into()),
+            endpoint => endpoint.map_or(Medium::Replicated, Medium::Store),
+        };
         #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let provider = rustls::crypto::ring::default_provider();
         _ = provider.install_default();
         // The archiver retries by itself, and reports the error meanwhile.
         let retry_timeout = Duration::from_secs(30);
         let retry = RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() };
-        // The library's own limit of 30 s is too short for several packs on a thin line.
-        let timeout = format!("{}s", super::copies::CALL_TIMEOUT.as_secs());
-        let builder =
-            builder.with_config(Key::Client(object_store::ClientConfigKey::Timeout), timeout);
-        let bucket = builder.with_bucket_name(bucket).with_retry(retry).build();
-        let bucket = bucket.with_context(|| format!("cannot use {name}"))?;
-        let store = Arc::new(PrefixStore::new(bucket, prefix));
-        Ok(Self { name, store, medium })
+        // The library's limit covers a whole transfer, of whatever size. Those of `calls` take its place.
+        let builder = builder.with_config(Key::Client(ClientConfigKey::Timeout), "1day");
+        let builder = builder.with_bucket_name(bucket).with_retry(retry);
+        let builder = if is_zonal { builder.with_s3_express(true) } else { builder };
+        let build = |it: AmazonS3Builder| it.build().with_context(|| format!("cannot use {name}"));
+        let with_checksums = build(builder.clone().with_checksum_algorithm(Checksum::SHA256))?;
+        let client = build(builder)?;
+        let store = Arc::new(PrefixStore::new(client.clone(), prefix));
+        let backend = Arc::new(Backend::Bucket(Bucket {
+            client,
+            prefix: prefix.into(),
+            is_sorted: !is_zonal,
+            with_checksums: Arc::new(PrefixStore::new(with_checksums, prefix)),
+            needs_checksums: false.into(),
+        }));
+        Ok(Self { name, store, medium, backend, doublings: Arc::default() })
     }
 }
 
@@ -247,6 +253,13 @@ mod tests {
         ] {
             assert_eq!(is_amazons(endpoint), expected, "{endpoint}");
         }
+    }
+
+    #[test]
+    fn a_bucket_in_one_zone_counts_as_one_device() {
+        let keys = AmazonS3Builder::new().with_access_key_id("a").with_secret_access_key("b");
+        let is_safe = |path| require_safe([&Location::bucket(path, keys.clone()).unwrap()]).is_ok();
+        assert!(is_safe("ledger/a") && !is_safe("ledger--use1-az4--x-s3/a"));
     }
 
     #[test]

@@ -20,6 +20,7 @@
 //! either: each name has a term, which shows whether a timeline has kept the object's blocks.
 
 mod alarms;
+mod calls;
 mod copies;
 mod first_snapshot;
 mod location;
@@ -40,7 +41,8 @@ pub use self::{
     scrub::Scrubbed,
 };
 pub(crate) use self::{
-    copies::{Copies, Listing, Lost, Unusable},
+    calls::{SlowLine, Unusable},
+    copies::{Copies, Listing, Lost},
     packs::{PACK_BLOCKS, Pack, finality_of},
     scrub::{Damage, Depth, Loss},
     snapshots::{Snapshot, assemble},
@@ -114,15 +116,14 @@ impl Archive {
 mod tests {
     use kestrel_store::snapshot::{Anchor, Summary};
     use kestrel_types::{Header, Height, Timestamp, codec};
-    use object_store::memory::InMemory;
 
     use super::{snapshots::Head, *};
 
     /// Later builds must read these bytes. The golden backup pins those of blocks and summaries.
     #[test]
     fn the_archives_own_records_keep_their_bytes() -> Result<()> {
-        let (store, medium) = (Arc::new(InMemory::new()), Medium::Replicated);
-        let copies = Copies::new(vec![Location { name: "memory".into(), store, medium }])?;
+        let home = tempfile::tempdir()?;
+        let copies = Copies::new(vec![Location::open(home.path().to_str().unwrap())?])?;
         let archive = Archive::create(Arc::new(copies), ClusterId::default())?;
         let alarm = Alarm::new(AlarmKind::Loss, Height(9), "lost".into());
         archive.begin_at(Height(7))?;

@@ -182,8 +182,9 @@ impl Embedded {
         let key_file =
             if retention.age.is_some() { "keys/operator.key" } else { "keys/archiver.key" };
         let location = |name: &str| {
-            let location = Location::create(&dir.join(name).to_string_lossy())?;
-            Ok(Location { medium: Medium::Device(name.into()), ..location })
+            let mut location = Location::create(&dir.join(name).to_string_lossy())?;
+            location.medium = Medium::Device(name.into());
+            Ok(location)
         };
         let locations = COPIES.into_iter().map(location).collect::<Result<_>>()?;
         let connect = Box::new(move || {
