@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Alarm, AlarmKind,
-    storage::{Damage, Lost, Unusable, finality_of},
+    storage::{Damage, END, Lost, Unusable, finality_of},
     verify::sealed_height,
 };
 
@@ -103,8 +103,7 @@ impl Executor {
         match newest.filter(|(ledger, _)| ledger.final_header().height >= height_min) {
             Some((ledger, _)) => {
                 // A recovery may have given up the seal that proved the first snapshot.
-                let oldest =
-                    archive.snapshots()?.iter().map(|it| it.height).find(|it| *it >= height_min);
+                let oldest = archive.snapshot_from(height_min)?.map(|it| it.height);
                 if let Some(oldest) = oldest.filter(|it| Some(*it) > sealed_height(&ledger)) {
                     executor.unproven = Some(oldest);
                 }
@@ -307,7 +306,8 @@ fn find_end(
 /// may be sound, so it is not given up. It is passed over only if packs lead from an older one up to it.
 fn newest_state(session: &Session<'_>) -> Result<Option<(Ledger, u64)>> {
     let (archive, mut unreadable) = (&session.archive, None);
-    for snapshot in archive.snapshots()?.iter().rev() {
+    for snapshot in archive.snapshots_below(END) {
+        let snapshot = &snapshot?;
         if let Some((height, _)) = unreadable
             && archive.reach(snapshot.height)? < height
         {

@@ -199,15 +199,15 @@ impl Floor {
         freed: Height,
         through: Height,
     ) -> Result<()> {
-        let (archive, snapshots) = (&session.archive, session.archive.snapshots()?);
-        ensure!(!snapshots.is_empty(), "the archive has lost its snapshots");
-        let below = snapshots.partition_point(|it| it.height <= freed).saturating_sub(1);
-        let audited = snapshots[below..].iter().filter(|it| it.height <= through);
+        let archive = &session.archive;
+        let newest = archive.newest_snapshot()?.context("the archive has lost its snapshots")?;
+        let below = archive.snapshots_below(freed.next()).next().transpose()?;
+        let above = archive.snapshots_in(freed.next()..through.next())?;
         let flaws = archive.copies.flaws();
         if std::mem::replace(&mut self.flaws, flaws) != flaws {
             self.secured.clear();
         }
-        for snapshot in audited.chain([base]).chain(snapshots.last()) {
+        for snapshot in below.iter().chain(&above).chain([base, &newest]) {
             if !self.secured.contains(&snapshot.height) {
                 archive
                     .objects_of(snapshot)?

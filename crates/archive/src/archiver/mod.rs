@@ -51,7 +51,7 @@ pub struct Options {
     pub flush_interval: Duration,
     /// The longest time between two snapshots, by the ledger's date.
     pub snapshot_interval: Duration,
-    /// How fast each location is read again in search of decay. It is not zero.
+    /// How fast each location is read again in search of decay, besides twice what is archived. It is not zero.
     pub scrub_bytes_per_second: u64,
     /// Whether to stop at the present, and at the first error.
     pub once: bool,

@@ -49,6 +49,8 @@ pub struct Report {
     pub is_incomplete: bool,
     /// Why the copies could not be checked or completed.
     pub scrub_error: Option<String>,
+    /// Where the rereading of old objects has come to, once it has begun.
+    pub scrub_height: Option<Height>,
     /// How many copies of objects it has replaced.
     pub repaired: u64,
     /// The last failure, unless a pack has been stored since.
@@ -109,6 +111,11 @@ impl Report {
                 self.failing_copies.len() as u64,
             ),
             ("incomplete", "Whether a location may still lack objects", self.is_incomplete.into()),
+            (
+                "scrub_height",
+                "Where the rereading has come to",
+                self.scrub_height.unwrap_or_default().0,
+            ),
             ("repaired_objects", "Copies of objects replaced since the start", self.repaired),
         ] {
             registry.register(name, help, ConstGauge::new(value));
@@ -168,6 +175,10 @@ impl Progress {
             tracing::warn!("the scrub is held up: {new}");
         }
         *self.flaws_fixed.lock() = None;
+    }
+
+    pub(super) fn note_reread(&self, height: Height) {
+        self.report.lock().scrub_height = Some(height);
     }
 
     pub(super) fn archived(&self) -> Height {

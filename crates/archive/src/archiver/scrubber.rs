@@ -1,8 +1,8 @@
 //! The archiver's background scrub, which can also fetch lost blocks from the cluster again.
 
 use std::{
-    hash::{BuildHasher, RandomState},
     ops::RangeInclusive,
+    sync::atomic::{AtomicU64, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -14,32 +14,99 @@ use kestrel_types::Height;
 use super::{Session, source::fork};
 use crate::{
     Archive, Unsuitable,
-    storage::{Damage, Depth, Loss, Lost, Pack, Unusable, finality_of},
+    storage::{Damage, Depth, END, Loss, Lost, Pack, Unusable, finality_of},
 };
 
 /// The rests between two passes, in flush intervals. By default they are ten minutes and a day.
 const NAMES_REST: u32 = 60;
 const CONTENTS_REST: u32 = 8640;
+/// The rereading gets this many bytes for each that is archived, so that it reaches the archive's end.
+const REREAD_PER_WRITTEN: u64 = 2;
 
 pub(super) fn run(session: &Session<'_>) -> Result<()> {
-    let interval = session.options().flush_interval;
     thread::scope(|scope| {
         // A location that was replaced must not wait for the slow pass.
         scope.spawn(|| session.stage(|| keep_complete(session)));
         scope.spawn(|| session.stage(|| watch(session)));
-        loop {
-            // Reading everything may take weeks. If each start began at the bottom, the top might never be read.
-            let from = RandomState::new().hash_one(()) % session.progress().archived().next().0;
-            let mut scrubbed = pass(session, Height(from), Depth::Contents);
-            while scrubbed.is_ok() {
-                scrubbed = pass(session, Height(0), Depth::Contents)
-                    .and_then(|()| session.pause(interval * CONTENTS_REST));
-            }
-            session.pause(Duration::ZERO)?;
-            session.progress().note_incomplete(scrubbed.as_ref().err());
-            session.pause(interval * NAMES_REST)?;
-        }
+        keep_rereading(session)
     })
+}
+
+/// Reads every copy of every object, one directory of packs at a time, from where the last archiver stopped.
+fn keep_rereading(session: &Session<'_>) -> Result<()> {
+    let (interval, archive) = (session.options().flush_interval, &session.archive);
+    let mut has_failed = false;
+    loop {
+        let mut step = || {
+            let from = session.progress().report().scrub_height;
+            let from = from.map_or_else(|| archive.position().map(|it| it.reread_from), Ok)?;
+            session.progress().note_reread(from);
+            let heights = archive.part_from(from, 1)?;
+            let (archived, pace) = (session.progress().archived(), Pace::new(session));
+            let mut on_damage = |damage: Damage<'_>| replace(session, damage).map(drop);
+            let read = archive.scrub_part(
+                heights.clone(),
+                Some(archived),
+                Depth::Contents,
+                &|it| pace.wait(it),
+                &mut on_damage,
+            );
+            session.pause(Duration::ZERO)?;
+            // A part that fails twice must not keep the rest from being read.
+            has_failed = read.is_err() && !has_failed;
+            if !has_failed {
+                session.progress().note_reread(if heights.end == END {
+                    Height(0)
+                } else {
+                    heights.end
+                });
+            }
+            read.and_then(|()| review(session)).map(|()| heights.end == END)
+        };
+        match step() {
+            Ok(is_last) => session.pause(interval * if is_last { CONTENTS_REST } else { 0 })?,
+            Err(error) => {
+                session.pause(Duration::ZERO)?;
+                session.progress().note_incomplete(Some(&error));
+                session.pause(interval * NAMES_REST)?;
+            }
+        }
+    }
+}
+
+/// Holds the rereading to its own rate, and to a multiple of what is archived meanwhile.
+struct Pace<'a> {
+    session: &'a Session<'a>,
+    begun: Instant,
+    written_before: u64,
+    read_bytes: AtomicU64,
+}
+
+impl<'a> Pace<'a> {
+    fn new(session: &'a Session<'a>) -> Self {
+        let written_before = session.archive.copies.written_bytes();
+        Self { session, begun: Instant::now(), written_before, read_bytes: AtomicU64::new(0) }
+    }
+
+    /// Waits until so many more bytes may be read.
+    fn wait(&self, bytes: u64) -> Result<()> {
+        let (session, read) =
+            (self.session, self.read_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes);
+        loop {
+            let written = session.archive.copies.written_bytes() - self.written_before;
+            let due = time_to_reread(read, written, session.options().scrub_bytes_per_second);
+            let left = due.saturating_sub(self.begun.elapsed());
+            session.pause(left.min(Duration::from_millis(100)))?;
+            if left.is_zero() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn time_to_reread(read: u64, written: u64, bytes_per_second: u64) -> Duration {
+    let unearned = read.saturating_sub(REREAD_PER_WRITTEN * written);
+    Duration::from_secs_f64(unearned as f64 / bytes_per_second as f64)
 }
 
 /// Compares the listings now and then, and as soon as a location that was found wanting works again.
@@ -75,7 +142,7 @@ pub(super) fn complete(session: &Session<'_>) {
     let (copies, progress) = (&session.archive.copies, session.progress());
     for _ in 0..2 {
         let flaws = copies.flaws();
-        let scrubbed = pass(session, Height(0), Depth::Names).and_then(|()| {
+        let scrubbed = compare(session).and_then(|()| {
             let Some((name, why)) = copies.unrepaired().pop_first() else { return Ok(()) };
             bail!("a copy lacks {name}: {why}")
         });
@@ -88,13 +155,16 @@ pub(super) fn complete(session: &Session<'_>) {
     }
 }
 
-fn pass(session: &Session<'_>, from: Height, depth: Depth) -> Result<()> {
-    let (archive, rate) = (&session.archive, session.options().scrub_bytes_per_second as f64);
-    let pace = |bytes| session.pause(Duration::from_secs_f64(bytes as f64 / rate));
+fn compare(session: &Session<'_>) -> Result<()> {
+    let (report, pace) = (session.progress().report(), |_| session.pause(Duration::ZERO));
     let mut on_damage = |damage: Damage<'_>| replace(session, damage).map(drop);
-    archive.scrub_from(from, Some(session.progress().archived()), depth, &pace, &mut on_damage)?;
+    session.archive.compare(report.archived_height, report.scrub_height, &pace, &mut on_damage)?;
+    review(session)
+}
+
+fn review(session: &Session<'_>) -> Result<()> {
     keep_restorable(session)?;
-    session.progress().set_alarms(&archive.alarms()?);
+    session.progress().set_alarms(&session.archive.alarms()?);
     Ok(())
 }
 
@@ -104,7 +174,7 @@ fn keep_restorable(session: &Session<'_>) -> Result<()> {
     let report = session.progress().report();
     let archive = Archive { may_skip: false, ..session.archive.clone() };
     let Some(newest) = report.snapshot_height else { return Ok(()) };
-    if archive.snapshots()?.iter().all(|it| it.height != newest) {
+    if archive.snapshot_at(newest)?.is_none() {
         session.raise(&Loss::Snapshot(newest).alarm())?;
         *session.lost_snapshot.lock() = Some(newest);
     } else if report.executed_height.is_some()
@@ -221,4 +291,18 @@ pub(super) fn fetch_again(session: &Session<'_>, heights: &RangeInclusive<Height
     }
     tracing::warn!("fetched blocks {} to {} again", heights.start(), heights.end());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rereading_outruns_a_ledger_of_any_speed() {
+        const MIB: u64 = 1 << 20;
+        for written in [0, 3 * MIB, 200 * MIB] {
+            let read = 16 * MIB + 2 * written;
+            assert_eq!(time_to_reread(read, written, 16 * MIB), Duration::from_secs(1));
+        }
+    }
 }

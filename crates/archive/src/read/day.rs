@@ -34,7 +34,10 @@ impl Reader {
 
     /// The height of some close of this date or a later one.
     fn close_not_before(&self, date: BusinessDate) -> Result<Option<Height>> {
-        for snapshot in self.snapshots.iter().filter(|it| date.has_begun(it.time)) {
+        let is_later =
+            |it: &Result<Snapshot>| it.as_ref().map_or(true, |it| date.has_begun(it.time));
+        let later = self.snapshots_down_from(self.newest.height).take_while(is_later);
+        for snapshot in later.collect::<Result<Vec<_>>>()?.iter().rev() {
             let last = self.last_close(snapshot)?;
             if last.date >= Some(date) {
                 return Ok(Some(last.height));

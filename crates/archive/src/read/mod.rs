@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 
 pub use self::statement::ArchivedStatement;
 use crate::{
-    Archive, Backup, progress,
+    AlarmKind, Archive, Backup, progress,
     storage::{Loss, Snapshot, finality_of},
     verify::{Blocks, Contents},
 };
@@ -33,8 +33,9 @@ use crate::{
 pub struct Reader {
     archive: Archive,
     keys: ClusterKeys,
-    /// Lowest first. There is at least one.
-    snapshots: Vec<Snapshot>,
+    newest: Snapshot,
+    /// Snapshots below this height are not of its timeline.
+    snapshots_from: Height,
     /// The height of its first block.
     pub first: Height,
     /// Its last header.
@@ -76,7 +77,7 @@ impl Contents for Archive {
     }
 
     fn snapshot(&self, height: Height) -> Result<(AnyLedger, Option<Finality>)> {
-        let snapshot = self.snapshots()?.into_iter().find(|it| it.height == height);
+        let snapshot = self.snapshot_at(height)?;
         let head = self.head(&snapshot.context("a snapshot has gone")?)?;
         Ok((self.load(&head)?.into(), head.summary.anchor.finality().cloned()))
     }
@@ -86,13 +87,15 @@ impl Reader {
     /// Finds where the archive begins and ends.
     pub fn open(archive: Archive, keys: ClusterKeys) -> Result<Self> {
         let archive = archive.in_timeline_of_blocks(&keys)?;
-        let (mut snapshots, first) = (archive.snapshots()?, archive.first()?);
+        let (newest, first) = (archive.newest_snapshot()?, archive.first()?);
+        let mut snapshots_from = Height(0);
         if archive.is_timeline_named && archive.timelines()?.last() != Some(&archive.timeline) {
             // A later timeline may have lowered the start, and stored snapshots below this one's blocks.
-            snapshots.retain(|it| Some(it.height.next()) >= first);
+            snapshots_from = first.map_or(Height(0), |it| it.max(Height(1)).previous());
         }
         let empty = "the archive holds no snapshot with its blocks yet: let `kestrel archive` run";
-        let (first, newest) = first.zip(snapshots.last()).context(empty)?;
+        let (first, newest) =
+            first.zip(newest.filter(|it| it.height >= snapshots_from)).context(empty)?;
         // This is read first, so that packs which an archiver adds meanwhile are no sign of a loss.
         let whole_through = archive.once_whole_through(newest.height)?;
         let mut last = archive.reach(newest.height)?;
@@ -120,17 +123,47 @@ impl Reader {
             keys.epoch().0
         );
         end.verify(&keys).context("the archive's last header is not certified")?;
-        Ok(Self { archive, keys, snapshots, first, end })
+        Ok(Self { archive, keys, newest, snapshots_from, first, end })
     }
 
-    /// The heights of its snapshots, lowest first.
-    pub fn snapshots(&self) -> Vec<Height> {
-        self.snapshots.iter().map(|it| it.height).collect()
+    /// The heights of all its snapshots, lowest first.
+    pub fn snapshots(&self) -> Result<Vec<Height>> {
+        let snapshots =
+            self.archive.snapshots_in(self.snapshots_from..self.newest.height.next())?;
+        Ok(snapshots.iter().map(|it| it.height).collect())
     }
 
     /// The height of its last snapshot.
     pub fn newest_snapshot(&self) -> Height {
-        self.snapshots[self.snapshots.len() - 1].height
+        self.newest.height
+    }
+
+    /// Its snapshots at this height and below, the newest first.
+    fn snapshots_down_from(&self, height: Height) -> impl Iterator<Item = Result<Snapshot>> {
+        let newest = (self.newest.height <= height).then(|| Ok(self.newest.clone()));
+        let older = self.archive.snapshots_below(height.next().min(self.newest.height));
+        let is_its =
+            |it: &Result<Snapshot>| !it.as_ref().is_ok_and(|it| it.height < self.snapshots_from);
+        newest.into_iter().chain(older.take_while(is_its))
+    }
+
+    /// The height of its lowest snapshot at this height or above.
+    fn snapshot_from(&self, height: Height) -> Result<Option<Height>> {
+        let found = self.archive.snapshot_from(height.max(self.snapshots_from))?;
+        Ok(found.map(|it| it.height).filter(|it| *it <= self.newest.height))
+    }
+
+    /// The snapshots from which these heights are audited, and the one that follows. There is at least one.
+    fn snapshots_around(&self, heights: &RangeInclusive<Height>) -> Result<Vec<Height>> {
+        // Two lie below the heights, so that the first is needed only if it is the archive's first.
+        let below = self.snapshots_down_from(heights.start().min(&self.newest.height).to_owned());
+        let below = below.take(3).collect::<Result<Vec<_>>>()?;
+        let from = below.last().map_or(self.snapshots_from, |it| it.height);
+        let end = *heights.end().min(&self.newest.height);
+        let through = self.snapshot_from(end.next())?.unwrap_or(self.newest.height);
+        let found = self.archive.snapshots_in(from..through.next())?;
+        ensure!(!found.is_empty(), "a snapshot has gone");
+        Ok(found.iter().map(|it| it.height).collect())
     }
 
     /// Whether the profile shows that a recovery has given up its last header.
@@ -153,10 +186,8 @@ impl Reader {
     /// What a restore needs: the newest sealed snapshot, and the history from `first` on. By default that is
     /// what the replicas still held at the newest snapshot of all.
     pub fn for_restore(&self, first: Option<Height>) -> Result<Backup> {
-        let newest = &self.snapshots[self.snapshots.len() - 1];
-        let first = first.map_or_else(|| self.floor_for_restore(newest), Ok)?;
-        let sealed = self.sealed_snapshots()?;
-        let start = sealed[sealed.len() - 1].height;
+        let first = first.map_or_else(|| self.floor_for_restore(&self.newest), Ok)?;
+        let start = self.newest_sealed()?;
         let first = first.min(start.next()).max(self.first);
         self.span(vec![start], first..=self.end.header.height)
     }
@@ -164,13 +195,17 @@ impl Reader {
     /// The floor in this snapshot, or else above any lost blocks that the operator has given up.
     fn floor_for_restore(&self, snapshot: &Snapshot) -> Result<Height> {
         let mut floor = self.archive.head(snapshot)?.floor.max(self.first);
-        let accepted = self.archive.accepted()?;
-        if accepted.is_empty() {
-            return Ok(floor);
-        }
-        for hole in self.archive.holes_above(self.first.previous(), snapshot.height)?.0 {
-            if accepted.iter().any(|it| it.summary == Loss::Blocks(hole.clone()).alarm().summary) {
-                floor = floor.max(hole.end().next());
+        for alarm in self
+            .archive
+            .accepted()?
+            .iter()
+            .filter(|it| it.kind == AlarmKind::Loss && it.height > Height(0))
+        {
+            let (below, until) = (alarm.height.previous(), alarm.height.next());
+            for hole in self.archive.holes_between(below, until, snapshot.height)?.0 {
+                if alarm.summary == Loss::Blocks(hole.clone()).alarm().summary {
+                    floor = floor.max(hole.end().next());
+                }
             }
         }
         Ok(floor)
@@ -178,7 +213,7 @@ impl Reader {
 
     /// Checks every span that holds any of these heights, `jobs` at a time. Each has a ledger in memory.
     pub fn audit(&self, heights: RangeInclusive<Height>, jobs: usize) -> Result<Audit> {
-        let (starts, last) = (self.snapshots(), self.end.header.height);
+        let (starts, last) = (self.snapshots_around(&heights)?, self.end.header.height);
         let ends = starts.iter().skip(1).chain([&last]);
         let first_of = |start: Height| if start == starts[0] { self.first } else { start.next() };
         let spans = starts.iter().zip(ends).map(|(start, end)| (*start, first_of(*start)..=*end));
@@ -192,8 +227,7 @@ impl Reader {
         }
 
         // If the newest snapshot is at fault, the check of its span will say so, and the others still run.
-        let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);
-        let sealed = sealed[sealed.len() - 1].height;
+        let sealed = self.newest_sealed().unwrap_or(self.newest.height);
         let blocks = spans.iter().map(|(_, span)| span.end().next().above(*span.start())).sum();
         let (bar, next, results) =
             (progress("verifying", blocks), AtomicUsize::new(0), Mutex::new(Vec::new()));

@@ -26,7 +26,7 @@ impl Reader {
     /// What was registered for a key by this height. A key's row never changes or goes, so the newest
     /// snapshot has it unless a later block added it. Neither need be trusted: the signature fits no other.
     fn credential(&self, key: Identity, height: Height) -> Result<Option<Credential>> {
-        let newest = &self.snapshots[self.snapshots.len() - 1];
+        let newest = &self.newest;
         let of_key = |(identity, credential)| (identity == key).then_some(credential);
         let known = self.archive.keys_in(&self.archive.head(newest)?)?.into_iter().find_map(of_key);
         if known.is_some() || height <= newest.height {

@@ -9,27 +9,19 @@ use kestrel_types::Height;
 use rayon::prelude::*;
 
 use super::Reader;
-use crate::{
-    progress,
-    storage::{Snapshot, finality_of},
-    verify::sealed_height,
-};
+use crate::{progress, storage::finality_of, verify::sealed_height};
 
 /// So many blocks are executed at once.
 const RUN_BLOCKS: usize = 16;
 
 impl Reader {
-    /// The snapshots that a seal in the archive covers, lowest first. There is at least one.
-    pub(super) fn sealed_snapshots(&self) -> Result<&[Snapshot]> {
-        let newest = &self.snapshots[self.snapshots.len() - 1];
-        let ledger = self.archive.load(&self.archive.head(newest)?)?;
-        let sealed = self.execute_to_seal(ledger, newest.height)?;
-        let count = self.snapshots.partition_point(|it| Some(it.height) <= sealed);
-        ensure!(
-            count > 0,
-            "the archive holds no seal of a snapshot yet: let `kestrel archive` run"
-        );
-        Ok(&self.snapshots[..count])
+    /// The height of the newest snapshot that a seal in the archive covers. It covers all those below too.
+    pub(super) fn newest_sealed(&self) -> Result<Height> {
+        let ledger = self.archive.load(&self.archive.head(&self.newest)?)?;
+        let sealed = self.execute_to_seal(ledger, self.newest.height)?;
+        let found = sealed.and_then(|it| self.snapshots_down_from(it).next()).transpose()?;
+        let none = "the archive holds no seal of a snapshot yet: let `kestrel archive` run";
+        found.map(|it| it.height).context(none)
     }
 
     /// Fails unless a seal proves this ledger, which has been executed from the snapshot at `start`.

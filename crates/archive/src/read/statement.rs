@@ -39,12 +39,15 @@ impl Reader {
              profile from before the recovery"
         );
         // A period in which nothing moved has only the state to tell the balance.
-        let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);
-        let below = sealed.partition_point(|it| it.height <= to_height).saturating_sub(1);
-        let start = match sealed.get(below + 1) {
+        let sealed = self.newest_sealed().unwrap_or(self.newest.height);
+        let below = match self.snapshots_down_from(to_height.min(sealed)).next() {
+            Some(below) => below?.height,
+            None => self.snapshot_from(Height(0))?.context("a snapshot has gone")?,
+        };
+        let start = match self.snapshot_from(below.next())?.filter(|it| *it <= sealed) {
             // Execution cannot cross lost blocks, although the period may lie above them.
-            Some(above) if self.archive.reach(sealed[below].height)? < to_height => above.height,
-            _ => sealed[below].height,
+            Some(above) if !self.archive.reaches(below, to_height)? => above,
+            _ => below,
         };
         let last = to_height.max(start).max(self.first);
         let (mut opening, mut entries) = (None, Vec::new());
@@ -99,7 +102,9 @@ impl Reader {
         if time > self.end.header.time {
             return Ok(self.end.header.height.next().next());
         }
-        let earlier = self.snapshots.iter().rfind(|it| it.time < time);
+        let mut snapshots = self.snapshots_down_from(self.newest.height);
+        let earlier =
+            snapshots.find(|it| it.as_ref().map_or(true, |it| it.time < time)).transpose()?;
         for pack in self.archive.packs_from(earlier.map_or(self.first, |it| it.height.next())) {
             let pack = pack?;
             if pack.time >= time {

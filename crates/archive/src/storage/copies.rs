@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use kestrel_types::codec;
+use kestrel_types::{Height, codec};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -42,7 +42,7 @@ pub(crate) struct Listing {
 }
 
 pub(crate) struct Copies {
-    locations: Vec<Location>,
+    pub(super) locations: Vec<Location>,
     /// The locations whose last write failed, and why.
     failing: Mutex<BTreeMap<String, String>>,
     /// The objects that some location lacked after their last repair, and why.
@@ -54,9 +54,29 @@ pub(crate) struct Copies {
     recent: Mutex<Vec<String>>,
     repaired: AtomicU64,
     failed_writes: AtomicU64,
+    /// The lowest height of the packs and snapshots that a location has lacked since the last clean comparison.
+    lowest_flaw: Mutex<Option<Height>>,
+    /// The size of all the objects that have been put.
+    written_bytes: AtomicU64,
 }
 
-fn hash(bytes: &[u8]) -> String {
+/// The name and the bytes of the object that holds this value.
+pub(super) fn object(stem: &str, value: &impl Serialize) -> (String, Bytes) {
+    let bytes = Bytes::from(codec::encode(&(MAGIC, VERSION.to_le_bytes(), value)));
+    (format!("{stem}.{}", hash(&bytes)), bytes)
+}
+
+/// The height at which a pack begins, or of the snapshot to which an object belongs. A record has none.
+pub(super) fn height_of(name: &str) -> Option<Height> {
+    let field = match *name.split('/').collect::<Vec<_>>() {
+        ["blocks", _, _, file] | ["snapshots", file] => file.split('-').next()?,
+        ["state", height, _] => height,
+        _ => return None,
+    };
+    field.parse().ok().map(Height)
+}
+
+pub(super) fn hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_hex()[..32].into()
 }
 
@@ -83,7 +103,18 @@ impl Copies {
     pub(crate) fn new(locations: Vec<Location>) -> Result<Self> {
         ensure!(!locations.is_empty(), "no archive was named");
         let (failing, unrepaired, doubted, recent, repaired, failed_writes) = Default::default();
-        Ok(Self { locations, failing, unrepaired, doubted, recent, repaired, failed_writes })
+        let (lowest_flaw, written_bytes) = Default::default();
+        Ok(Self {
+            locations,
+            failing,
+            unrepaired,
+            doubted,
+            recent,
+            repaired,
+            failed_writes,
+            lowest_flaw,
+            written_bytes,
+        })
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -123,6 +154,30 @@ impl Copies {
         self.repaired() + self.failed_writes.load(Ordering::Relaxed)
     }
 
+    fn note_flaw(&self, counter: &AtomicU64, name: &str) {
+        let mut lowest = self.lowest_flaw.lock();
+        counter.fetch_add(1, Ordering::Relaxed);
+        *lowest = lowest.iter().copied().chain(height_of(name)).min();
+    }
+
+    /// The lowest height at which a location has lacked an object lately, or still does.
+    pub(super) fn lowest_flaw(&self) -> Option<Height> {
+        let unrepaired = self.unrepaired().into_keys().filter_map(|it| height_of(&it));
+        unrepaired.chain(*self.lowest_flaw.lock()).min()
+    }
+
+    /// Forgets where the flaws were, if there are still just so many, and says whether that is so.
+    pub(super) fn forget_flaws(&self, flaws: u64) -> bool {
+        let mut lowest = self.lowest_flaw.lock();
+        let is_clean = self.flaws() == flaws;
+        lowest.take_if(|_| is_clean);
+        is_clean
+    }
+
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
     /// Fails unless the locations are enough to take the place of the replicas.
     pub(crate) fn require_safe(&self) -> Result<()> {
         require_safe(&self.locations)
@@ -143,7 +198,7 @@ impl Copies {
             Err(error) => {
                 self.doubted.lock().insert(copy);
                 tracing::warn!("{error:#}");
-                self.failed_writes.fetch_add(1, Ordering::Relaxed);
+                self.note_flaw(&self.failed_writes, name);
                 self.failing.lock().insert(location.name.clone(), format!("{error:#}"))
             }
         };
@@ -153,11 +208,11 @@ impl Copies {
     /// Writes an object everywhere, reads it back, and returns its name. One copy is enough for success,
     /// since the copies are counted again before anything leaves the replicas.
     pub(crate) fn put(&self, stem: &str, value: &impl Serialize) -> Result<String> {
-        let bytes = Bytes::from(codec::encode(&(MAGIC, VERSION.to_le_bytes(), value)));
-        let name = format!("{stem}.{}", hash(&bytes));
+        let (name, bytes) = object(stem, value);
         let writes = self.locations.iter().map(|it| self.write(it, &name, &bytes));
         let results = RUNTIME.block_on(join_all(writes));
         results.into_iter().reduce(Result::or).expect("there is a location")?;
+        self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let mut recent = self.recent.lock();
         if recent.len() < RECENT_MAX && !recent.contains(&name) {
             recent.push(name.clone());
@@ -171,7 +226,11 @@ impl Copies {
         let directories = names.iter().filter_map(|it| Some(it.rsplit_once('/')?.0));
         let mut listed = BTreeMap::new();
         for directory in BTreeSet::from_iter(directories) {
-            listed.extend(self.list(directory, false)?.objects);
+            let here = names.iter().filter(|it| it.starts_with(directory));
+            let lowest = here.min().map_or("", |it| &it[..it.len() - 1]);
+            listed.extend(
+                self.list_part(directory, Part { after: lowest, ..Part::ALL }, false)?.objects,
+            );
         }
         // One flaw is enough to have all the listings compared.
         let is_lacking = |it: &&String| listed.get(*it).is_none_or(|it| it.len() < self.count());
@@ -240,7 +299,7 @@ impl Copies {
                     continue;
                 }
                 tracing::warn!(%location, name, "replaced a damaged or missing copy");
-                self.repaired.fetch_add(1, Ordering::Relaxed);
+                self.note_flaw(&self.repaired, name);
             }
             holders.push(location);
         }

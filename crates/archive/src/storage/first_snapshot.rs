@@ -11,7 +11,7 @@ pub(super) const FIRST_SNAPSHOT: &str = "first-snapshot";
 impl Archive {
     /// Records the lowest snapshot of this timeline, unless that is done.
     pub(crate) fn record_first_snapshot(&self) -> Result<()> {
-        if let Some(Snapshot { height, term, .. }) = self.snapshots()?.first()
+        if let Some(Snapshot { height, term, .. }) = &self.snapshot_from(Height(0))?
             && !self.first_snapshots()?.contains(&BlockId { term: *term, height: *height })
         {
             self.copies.put(&format!("{FIRST_SNAPSHOT}/{height:013}-{term}"), height)?;
@@ -46,9 +46,12 @@ impl Archive {
 
     fn vanished_snapshots(&self) -> Result<Vec<BlockId>> {
         // A record is written after its snapshot, so it is read before that.
-        let (mut recorded, listed) = (self.first_snapshots()?, self.all_snapshots()?);
-        recorded.retain(|id| listed.iter().all(|it| (it.term, it.height) != (id.term, id.height)));
-        Ok(recorded)
+        let mut vanished = Vec::new();
+        for id in self.first_snapshots()? {
+            let listed = self.all_snapshots_in(id.height..id.height.next())?;
+            vanished.extend(listed.iter().all(|it| it.term != id.term).then_some(id));
+        }
+        Ok(vanished)
     }
 
     /// The snapshots that have ever been the first, in any timeline.

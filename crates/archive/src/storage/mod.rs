@@ -1,4 +1,4 @@
-//! The archive: immutable objects, none of which is ever deleted.
+//! The archive: immutable objects. Only the scrub's old positions are ever deleted.
 //!
 //! ```text
 //! cluster/ID.HASH                                  whose archive it is
@@ -11,6 +11,7 @@
 //! first-snapshot/HEIGHT-TERM.HASH                  a snapshot that has been the lowest
 //! state/HEIGHT/N.HASH                              one part of a snapshot
 //! alarms/HEIGHT.HASH, resolved/HEIGHT.HASH         what went wrong, and the operator's answer
+//! scrub/LOCATION/N-TERM-NEW-OLD-REREAD.HASH        how far the scrub has come in this copy
 //!
 //! object = "KSTL-ARC", version u32 LE, contents    HASH is the start of its BLAKE3 hash
 //! ```
@@ -25,15 +26,18 @@ mod copies;
 mod first_snapshot;
 mod location;
 mod packs;
+mod position;
 mod records;
 mod scrub;
 mod snapshots;
 mod start;
+#[cfg(test)]
+mod tests_of_age;
 
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use kestrel_types::{ClusterId, Timeline};
+use kestrel_types::{ClusterId, Height, Timeline};
 
 pub use self::{
     alarms::{Alarm, AlarmKind},
@@ -48,6 +52,8 @@ pub(crate) use self::{
     snapshots::{Snapshot, assemble},
 };
 
+/// Ends a range of heights that has no end.
+pub(crate) const END: Height = Height(u64::MAX);
 const CLUSTER: &str = "cluster";
 
 /// The archive and the cluster do not belong together, so trying again would not help.
@@ -115,7 +121,7 @@ impl Archive {
 #[cfg(test)]
 mod tests {
     use kestrel_store::snapshot::{Anchor, Summary};
-    use kestrel_types::{Header, Height, Timestamp, codec};
+    use kestrel_types::{Header, Timestamp, codec};
 
     use super::{snapshots::Head, *};
 

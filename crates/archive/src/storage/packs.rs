@@ -6,11 +6,11 @@ use anyhow::{Context, Result, ensure};
 use kestrel_store::history::StoredBlock;
 use kestrel_types::{BlockId, Finality, Height, Term, Timeline, Timestamp};
 
-use super::{Archive, copies::numbers};
+use super::{Archive, END, copies::numbers};
 
 /// A directory holds the packs that begin within so many heights. No pack is longer, so a block is in
 /// the directory of its own height or in the one before.
-const DIRECTORY_BLOCKS: u64 = 10_000;
+pub(super) const DIRECTORY_BLOCKS: u64 = 10_000;
 /// A pack ends at the first opportunity once it has this many blocks.
 pub(crate) const PACK_BLOCKS: usize = 4000;
 const BLOCKS: &str = "blocks";
@@ -62,8 +62,15 @@ pub(crate) fn finality_of(blocks: &[StoredBlock]) -> Result<Finality> {
     Ok(Finality { header: blocks[0].header, descendants, certificate })
 }
 
-fn directory(number: u64) -> String {
-    format!("{BLOCKS}/{:06}/{number:09}", number / 1000)
+/// A parent holds so many directories.
+const PARENT_DIRECTORIES: u64 = 1000;
+
+fn parent(number: u64) -> String {
+    format!("{BLOCKS}/{number:06}")
+}
+
+pub(super) fn directory(number: u64) -> String {
+    format!("{}/{number:09}", parent(number / PARENT_DIRECTORIES))
 }
 
 /// Finds packs by height. It remembers the last two directories, so it does not see newer packs in those.
@@ -80,7 +87,7 @@ impl Finder<'_> {
         self.listed.retain(|number, _| numbers.contains(number));
         for number in numbers {
             if !self.listed.contains_key(&number) {
-                let packs = self.archive.packs_in(&directory(number))?;
+                let packs = self.archive.packs_in(number)?;
                 self.listed.extend([(number, packs)]);
             }
         }
@@ -153,19 +160,47 @@ impl Archive {
 
     /// The last height of the unbroken run of blocks that follows `height`.
     pub(crate) fn reach(&self, height: Height) -> Result<Height> {
-        self.packs_from(height.next()).try_fold(height, |_, pack| Ok(pack?.last.height))
+        self.reach_toward(height, END)
+    }
+
+    /// Whether the unbroken run of blocks that follows `height` goes on through `last`. It looks no further.
+    pub(crate) fn reaches(&self, height: Height, last: Height) -> Result<bool> {
+        Ok(self.reach_toward(height, last.next())? >= last)
+    }
+
+    fn reach_toward(&self, mut height: Height, until: Height) -> Result<Height> {
+        let mut packs = self.packs_from(height.next());
+        while height.next() < until
+            && let Some(pack) = packs.next()
+        {
+            height = pack?.last.height;
+        }
+        Ok(height)
     }
 
     /// The runs of blocks above `height` that the archive once held and now lacks, and its last height. It is
     /// known to have been whole through `held`.
     pub(crate) fn holes_above(
         &self,
+        height: Height,
+        held: Height,
+    ) -> Result<(Vec<RangeInclusive<Height>>, Height)> {
+        self.holes_between(height, END, held)
+    }
+
+    /// The same, but it looks for no run that begins at `until` or above.
+    pub(crate) fn holes_between(
+        &self,
         mut height: Height,
+        until: Height,
         held: Height,
     ) -> Result<(Vec<RangeInclusive<Height>>, Height)> {
         let mut holes = Vec::new();
         loop {
-            height = self.reach(height)?;
+            height = self.reach_toward(height, until)?;
+            if height.next() >= until {
+                return Ok((holes, height));
+            }
             let end = self.end_of_loss(height.next())?.map(Height::previous);
             let Some(end) = end.or((height < held).then_some(held)) else {
                 return Ok((holes, height));
@@ -186,7 +221,7 @@ impl Archive {
     ) -> Result<Vec<RangeInclusive<Height>>> {
         let (mut next, last, mut runs) = (*heights.start(), *heights.end(), Vec::new());
         for number in (next.0 / DIRECTORY_BLOCKS).saturating_sub(1)..=last.0 / DIRECTORY_BLOCKS {
-            let packs = self.packs_in(&directory(number))?;
+            let packs = self.packs_in(number)?;
             for pack in packs.iter().filter(|it| it.first <= last && Some(&*it.name) != lost) {
                 runs.extend((pack.first > next).then(|| next..=pack.first.previous()));
                 next = next.max(pack.last.height.next());
@@ -196,20 +231,55 @@ impl Archive {
         Ok(runs)
     }
 
-    /// The directories of packs from that of this height on, in order.
-    pub(super) fn directories_from(&self, height: Height) -> Result<Vec<String>> {
-        let (own, mut directories) = (directory(height.0 / DIRECTORY_BLOCKS), Vec::new());
-        let parents = self.list(BLOCKS)?.directories.into_iter();
-        for parent in parents.filter(|it| *it > own || own.starts_with(it)) {
-            directories.extend(self.list(&parent)?.directories.into_iter().filter(|it| *it >= own));
+    /// The numbers of the directories in this one, in order.
+    fn numbered(&self, directory: &str) -> Result<Vec<u64>> {
+        let names = self.list(directory)?.directories;
+        Ok(names.iter().filter_map(|it| it.rsplit('/').next()?.parse().ok()).collect())
+    }
+
+    /// The directories of packs from that of this height on, in order. It lists only as far as it is read.
+    pub(super) fn directories_from(
+        &self,
+        height: Height,
+    ) -> Result<impl Iterator<Item = Result<u64>>> {
+        let own = height.0 / DIRECTORY_BLOCKS;
+        let parents = self.numbered(BLOCKS)?.into_iter();
+        Ok(parents.filter(move |it| *it >= own / PARENT_DIRECTORIES).flat_map(move |it| match self
+            .numbered(&parent(it))
+        {
+            Ok(numbers) => numbers.into_iter().filter(|it| *it >= own).map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        }))
+    }
+
+    /// The height at which the last directory of packs begins.
+    pub(super) fn last_directory(&self) -> Result<Height> {
+        for it in self.numbered(BLOCKS)?.into_iter().rev() {
+            if let Some(last) = self.numbered(&parent(it))?.pop() {
+                return Ok(Height(last.saturating_mul(DIRECTORY_BLOCKS)));
+            }
         }
-        Ok(directories)
+        Ok(Height(0))
+    }
+
+    /// The highest block below `height` that a pack holds, or else the one below `first`.
+    pub(super) fn held_below(&self, height: Height, first: Height) -> Result<Height> {
+        let below = height.previous();
+        for number in (first.0 / DIRECTORY_BLOCKS..=below.0 / DIRECTORY_BLOCKS).rev() {
+            let packs = [self.packs_in(number.saturating_sub(1))?, self.packs_in(number)?].concat();
+            if let Some(last) =
+                packs.iter().filter(|it| it.first <= below).map(|it| it.last.height).max()
+            {
+                return Ok(last.min(below).max(first.previous()));
+            }
+        }
+        Ok(first.previous())
     }
 
     /// How far the archive has been whole, by the packs from this height on.
     pub(crate) fn once_whole_through(&self, mut height: Height) -> Result<Height> {
         for directory in self.directories_from(height)? {
-            height = self.packs_in(&directory)?.iter().map(|it| it.after).fold(height, Ord::max);
+            height = self.packs_in(directory?)?.iter().map(|it| it.after).fold(height, Ord::max);
         }
         Ok(height)
     }
@@ -218,7 +288,7 @@ impl Archive {
     pub(crate) fn end_of_loss(&self, missing: Height) -> Result<Option<Height>> {
         let mut next = None;
         for directory in self.directories_from(missing)? {
-            for pack in self.packs_in(&directory)?.into_iter().filter(|it| it.first > missing) {
+            for pack in self.packs_in(directory?)?.into_iter().filter(|it| it.first > missing) {
                 next = next.or(Some(pack.first));
                 if pack.after >= missing {
                     return Ok(next);
@@ -229,14 +299,14 @@ impl Archive {
     }
 
     /// The packs of a directory that this timeline has kept, by their first heights.
-    pub(super) fn packs_in(&self, directory: &str) -> Result<Vec<Pack>> {
-        let mut packs = self.all_packs_in(directory)?;
+    pub(super) fn packs_in(&self, number: u64) -> Result<Vec<Pack>> {
+        let mut packs = self.all_packs_in(number)?;
         packs.retain(|pack| self.timeline.admits(pack.last));
         Ok(packs)
     }
 
     /// The packs of a directory, whatever their timelines.
-    pub(super) fn all_packs_in(&self, directory: &str) -> Result<Vec<Pack>> {
-        Ok(self.list(directory)?.objects.into_iter().filter_map(Pack::parse).collect())
+    pub(super) fn all_packs_in(&self, number: u64) -> Result<Vec<Pack>> {
+        Ok(self.list(&directory(number))?.objects.into_iter().filter_map(Pack::parse).collect())
     }
 }

@@ -84,12 +84,12 @@ impl Archive {
             .branch_points
             .last()
             .filter(|_| timeline.first_term > self.timeline.first_term);
-        let snapshot = self.snapshots()?.last().map_or(Height(0), |it| it.height);
+        let snapshot = self.newest_snapshot()?.map_or(Height(0), |it| it.height);
         let mut newest = Term(0);
         for directory in
             self.directories_from(unrecorded.map_or(snapshot, |it| it.height.min(snapshot)))?
         {
-            let packs = self.all_packs_in(&directory)?;
+            let packs = self.all_packs_in(directory?)?;
             newest = packs.iter().map(|it| it.last.term.timeline()).fold(newest, Term::max);
         }
         // A record is written before the timeline's first pack, so it is read after that.

@@ -2,15 +2,26 @@
 //!
 //! A scrub visits the objects of every timeline, since what a recovery gave up is recorded nowhere else.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
 
 use anyhow::{Result, ensure};
 use kestrel_types::{ClusterKeys, Height};
+use parking_lot::Mutex;
 
-use super::{Alarm, AlarmKind, Archive, Lost, Pack, Snapshot};
+use super::{
+    Alarm, AlarmKind, Archive, END, Lost, Pack, Snapshot, copies::height_of,
+    packs::DIRECTORY_BLOCKS,
+};
 
 /// A scrub ends once it has failed to repair this many objects.
 const FAILURES_MAX: usize = 100;
+/// So many packs are read at once, since one download is slower than the ledger at its peak.
+const READS_AT_ONCE: usize = 4;
 
 /// How closely a scrub looks at packs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,7 +76,7 @@ pub(crate) enum Damage<'a> {
     Unreadable(&'a Pack),
 }
 
-type OnDamage<'a> = &'a mut dyn FnMut(Damage<'_>) -> Result<()>;
+pub(super) type OnDamage<'a> = &'a mut dyn FnMut(Damage<'_>) -> Result<()>;
 
 impl Archive {
     /// Reads every copy of every object at full speed, and replaces those that are damaged or missing.
@@ -96,7 +107,7 @@ impl Archive {
             Ok(())
         };
         let ended =
-            archive.scrub_from(Height(0), None, Depth::Contents, &|_| Ok(()), &mut on_damage);
+            archive.scrub_part(Height(0)..END, None, Depth::Contents, &|_| Ok(()), &mut on_damage);
         problems.extend(ended.err().map(|it| format!("the scrub was cut short: {it:#}")));
         let unrepaired = self.copies.unrepaired().into_iter();
         problems.extend(unrepaired.map(|(name, why)| format!("a copy lacks {name}: {why}")));
@@ -116,40 +127,50 @@ impl Archive {
         })
     }
 
-    /// Scrubs from this height on. An archiver says how far it has `archived`, and the packs that it is still
+    /// Scrubs the records, and the objects at these heights, which are those of whole directories of packs.
+    /// An archiver says how far it has `archived`, and the packs that it is still
     /// writing are left alone. `pace` is told how many bytes of each location were just read.
     ///
     /// Success means that every object was visited. Those that could not be repaired are `Copies::unrepaired`.
-    pub(crate) fn scrub_from(
+    pub(crate) fn scrub_part(
         &self,
-        from: Height,
+        heights: Range<Height>,
         archived: Option<Height>,
         depth: Depth,
-        pace: &dyn Fn(u64) -> Result<()>,
+        pace: &(dyn Fn(u64) -> Result<()> + Sync),
         on_damage: OnDamage<'_>,
     ) -> Result<()> {
         // A location that does not answer may hold what seems lost.
         let archive = &Self { may_skip: false, ..self.clone() };
-        let suspects = self.copies.unrepaired().into_keys().collect();
-        let mut pass = Pass { archive, depth, pace, suspects, failures: 0 };
+        let suspects = Mutex::new(self.copies.unrepaired().into_keys().collect());
+        let pass = Pass { archive, depth, pace, suspects, failures: AtomicUsize::new(0) };
         archive.repair_records()?;
         let first = archive.repair_start()?;
-        let held = archive.snapshots()?.last().map(|it| it.height).max(archived);
-        pass.scrub_packs(from, archived, on_damage)?;
+        let held = archive.newest_snapshot()?.map(|it| it.height).max(archived);
+        pass.scrub_packs(&heights, archived, on_damage)?;
         if let Some(first) = first {
-            let below = first.max(from).previous();
-            let (holes, _) = archive.holes_above(below, held.unwrap_or_default())?;
+            // A hole is always reported from its own start, since the operator may have accepted it.
+            let below = if heights.start > first {
+                archive.held_below(heights.start, first)?
+            } else {
+                first.previous()
+            };
+            let (holes, _) = archive.holes_between(below, heights.end, held.unwrap_or_default())?;
             holes.into_iter().try_for_each(|hole| on_damage(Damage::Hole(hole)))?;
         }
-        for snapshot in archive.all_snapshots()?.iter().filter(|it| it.height >= from) {
+        for snapshot in &archive.all_snapshots_in(heights.clone())? {
             if pass.is_snapshot_lost(snapshot)? {
                 archive.give_up(snapshot)?;
             }
         }
         archive.scrub_first_snapshot()?;
-        if from == Height(0) && depth == Depth::Names {
-            let records = archive.records()?;
-            let gone = pass.suspects.iter().filter(|it| !records.contains(it));
+        if depth == Depth::Names {
+            let (records, suspects) = (archive.records()?, pass.suspects.into_inner());
+            let is_gone = |name: &&String| match height_of(name) {
+                Some(height) => heights.contains(&height),
+                None => !records.contains(name),
+            };
+            let gone = suspects.iter().filter(is_gone);
             gone.for_each(|name| self.copies.forget(name));
         }
         Ok(())
@@ -160,68 +181,83 @@ impl Archive {
 struct Pass<'a> {
     archive: &'a Archive,
     depth: Depth,
-    pace: &'a dyn Fn(u64) -> Result<()>,
+    pace: &'a (dyn Fn(u64) -> Result<()> + Sync),
     /// The objects that were unrepaired when it began, and that it has not come to.
-    suspects: BTreeSet<String>,
-    failures: usize,
+    suspects: Mutex<BTreeSet<String>>,
+    failures: AtomicUsize,
 }
 
 impl Pass<'_> {
-    fn is_lost(&mut self, name: &str, sizes: &[u64]) -> Result<bool> {
+    fn is_lost(&self, name: &str, sizes: &[u64]) -> Result<bool> {
         Ok(self.repair(name, sizes)?.is_some_and(|why| why.is::<Lost>()))
     }
 
     /// Repairs an object that the locations list with these sizes. If none gives a sound copy, it says why.
-    fn repair(&mut self, name: &str, sizes: &[u64]) -> Result<Option<anyhow::Error>> {
+    fn repair(&self, name: &str, sizes: &[u64]) -> Result<Option<anyhow::Error>> {
         let (copies, is_slow) = (&self.archive.copies, self.depth == Depth::Contents);
         (self.pace)(sizes.iter().copied().max().filter(|_| is_slow).unwrap_or_default())?;
         let looks_whole = sizes.len() == copies.count()
             && sizes.iter().all(|it| *it == sizes[0])
             && copies.doubted(name).is_empty();
-        if !self.suspects.remove(name) && looks_whole && !is_slow {
+        if !self.suspects.lock().remove(name) && looks_whole && !is_slow {
             return Ok(None);
         }
         let repaired = copies.repair(name);
         match &repaired {
             Ok(holders) if holders.len() == copies.count() => {}
             Err(error) if error.is::<Lost>() => {}
-            _ => self.failures += 1,
+            _ => _ = self.failures.fetch_add(1, Ordering::Relaxed),
         }
-        ensure!(self.failures < FAILURES_MAX, "{FAILURES_MAX} objects could not be repaired");
+        ensure!(
+            self.failures.load(Ordering::Relaxed) < FAILURES_MAX,
+            "{FAILURES_MAX} objects could not be repaired"
+        );
         Ok(repaired.err())
     }
 
     fn scrub_packs(
-        &mut self,
-        from: Height,
+        &self,
+        heights: &Range<Height>,
         archived: Option<Height>,
         on_damage: OnDamage<'_>,
     ) -> Result<()> {
-        for directory in self.archive.directories_from(from)? {
-            for pack in self.archive.all_packs_in(&directory)? {
-                let is_kept = self.archive.timeline.admits(pack.last);
-                let is_being_written = is_kept && archived.is_some_and(|it| pack.first > it);
-                if pack.last.height < from || is_being_written {
-                    continue;
-                }
-                let Some(why) = self.repair(&pack.name, &pack.sizes)? else { continue };
-                let is_lost = why.is::<Lost>();
-                if is_kept {
-                    on_damage(if is_lost {
-                        Damage::Lost(&pack)
-                    } else {
-                        Damage::Unreadable(&pack)
-                    })?;
-                } else if is_lost {
-                    self.archive.raise(&Loss::GivenUp(pack.heights()).alarm())?;
-                    self.archive.copies.set_aside(&pack.name)?;
+        let is_kept = |pack: &Pack| self.archive.timeline.admits(pack.last);
+        for directory in self.archive.directories_from(heights.start)? {
+            let directory = directory?;
+            if directory >= heights.end.0 / DIRECTORY_BLOCKS {
+                break;
+            }
+            let mut packs = self.archive.all_packs_in(directory)?;
+            packs.retain(|pack| !is_kept(pack) || archived.is_none_or(|it| pack.first <= it));
+            for packs in packs.chunks(READS_AT_ONCE) {
+                for (pack, why) in packs.iter().zip(self.repair_all(packs)) {
+                    match why?.map(|why| why.is::<Lost>()) {
+                        Some(true) if is_kept(pack) => on_damage(Damage::Lost(pack))?,
+                        Some(false) if is_kept(pack) => on_damage(Damage::Unreadable(pack))?,
+                        Some(true) => {
+                            self.archive.raise(&Loss::GivenUp(pack.heights()).alarm())?;
+                            self.archive.copies.set_aside(&pack.name)?;
+                        }
+                        _ => {}
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    fn is_snapshot_lost(&mut self, snapshot: &Snapshot) -> Result<bool> {
+    fn repair_all(&self, packs: &[Pack]) -> Vec<Result<Option<anyhow::Error>>> {
+        let repair = |pack: &Pack| self.repair(&pack.name, &pack.sizes);
+        if self.depth == Depth::Names {
+            return packs.iter().map(repair).collect();
+        }
+        thread::scope(|scope| {
+            let threads = Vec::from_iter(packs.iter().map(|it| scope.spawn(move || repair(it))));
+            threads.into_iter().map(|it| it.join().expect("a repair has panicked")).collect()
+        })
+    }
+
+    fn is_snapshot_lost(&self, snapshot: &Snapshot) -> Result<bool> {
         if self.is_lost(&snapshot.name, &[])? {
             return Ok(true);
         }

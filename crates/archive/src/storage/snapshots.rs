@@ -1,6 +1,6 @@
 //! The archive's snapshots. Each is published only once every block up to it is in the archive.
 
-use std::mem;
+use std::{iter, mem, ops::Range};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -11,10 +11,12 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, Loss, copies::numbers};
+use super::{Archive, END, Loss, calls::Part, copies::numbers};
 use crate::ledger_options;
 
 const SNAPSHOTS: &str = "snapshots";
+/// A search downwards first lists so many heights, and then each time four times as many.
+const FIRST_WINDOW_BLOCKS: u64 = 1_000_000;
 /// A part ends with the chunk that brings it to this size.
 const PART_BYTES: usize = 16 << 20;
 
@@ -62,28 +64,77 @@ pub(crate) fn assemble(
 }
 
 impl Archive {
-    /// The snapshots that this timeline has kept, one for each height, lowest first.
-    pub(crate) fn snapshots(&self) -> Result<Vec<Snapshot>> {
-        let mut snapshots = self.all_snapshots()?;
+    /// The snapshots at these heights that this timeline has kept, one for each height, lowest first.
+    ///
+    /// They all lie in one directory, which grows for ever. So each caller lists only the part that it needs.
+    pub(crate) fn snapshots_in(&self, heights: Range<Height>) -> Result<Vec<Snapshot>> {
+        let mut snapshots = self.all_snapshots_in(heights)?;
         snapshots.retain(|it| it.is_kept);
         snapshots.dedup_by_key(|it| it.height);
         Ok(snapshots)
     }
 
-    /// The newest snapshot that a seal of this height proves. A restore starts from it.
-    pub(crate) fn sealed_snapshot(&self, sealed: Option<Height>) -> Result<Option<Snapshot>> {
-        Ok(self.snapshots()?.into_iter().rfind(|it| Some(it.height) <= sealed))
+    /// Every snapshot at these heights, whatever its timeline.
+    pub(super) fn all_snapshots_in(&self, heights: Range<Height>) -> Result<Vec<Snapshot>> {
+        let mut snapshots = self.list_snapshots(heights.start, |it| it.height >= heights.end)?;
+        snapshots.retain(|it| heights.contains(&it.height));
+        Ok(snapshots)
     }
 
-    /// Every snapshot, whatever its timeline.
-    pub(super) fn all_snapshots(&self) -> Result<Vec<Snapshot>> {
-        let parse = |name: String| {
-            let [height, term, time] = numbers(&name)?;
+    pub(crate) fn snapshot_at(&self, height: Height) -> Result<Option<Snapshot>> {
+        Ok(self.snapshots_in(height..height.next())?.pop())
+    }
+
+    /// The lowest snapshot at this height or above.
+    pub(crate) fn snapshot_from(&self, height: Height) -> Result<Option<Snapshot>> {
+        Ok(self.list_snapshots(height, |it| it.is_kept)?.into_iter().find(|it| it.is_kept))
+    }
+
+    /// The snapshots below this height, the newest first. It lists only about as far as it is read.
+    pub(crate) fn snapshots_below(
+        &self,
+        mut end: Height,
+    ) -> impl Iterator<Item = Result<Snapshot>> {
+        let (mut listed, mut window) = (Vec::new(), FIRST_WINDOW_BLOCKS);
+        let mut next = move || {
+            while listed.is_empty() && end > Height(0) {
+                let top = if end == END { self.last_directory()? } else { end };
+                let start = Height(top.0.saturating_sub(window));
+                listed = self.snapshots_in(start..end)?;
+                (end, window) = (start, window.saturating_mul(4));
+            }
+            Ok(listed.pop())
+        };
+        iter::from_fn(move || next().transpose())
+    }
+
+    pub(crate) fn newest_snapshot(&self) -> Result<Option<Snapshot>> {
+        self.snapshots_below(END).next().transpose()
+    }
+
+    /// The newest snapshot that a seal of this height proves. A restore starts from it.
+    pub(crate) fn sealed_snapshot(&self, sealed: Option<Height>) -> Result<Option<Snapshot>> {
+        sealed.and_then(|it| self.snapshots_below(it.next()).next()).transpose()
+    }
+
+    /// The snapshots from this height on, in order, at least through the first that `is_last`.
+    fn list_snapshots(
+        &self,
+        from: Height,
+        is_last: impl Fn(&Snapshot) -> bool,
+    ) -> Result<Vec<Snapshot>> {
+        let parse = |name: &str| {
+            let [height, term, time] = numbers(name)?;
             let (height, term, time) = (Height(height), Term(term), Timestamp(time));
             let is_kept = self.timeline.admits(BlockId { term, height });
-            Some(Snapshot { name, height, term, time, is_kept })
+            Some(Snapshot { name: name.into(), height, term, time, is_kept })
         };
-        Ok(self.list(SNAPSHOTS)?.objects.into_keys().filter_map(parse).collect())
+        let after =
+            if from > Height(0) { format!("{SNAPSHOTS}/{from:013}") } else { String::new() };
+        let part =
+            Part { after: &after, is_last: &|name| parse(name).is_some_and(|it| is_last(&it)) };
+        let names = self.copies.list_part(SNAPSHOTS, part, self.may_skip)?.objects;
+        Ok(names.keys().filter_map(|it| parse(it)).collect())
     }
 
     /// Raises the alarm for a lost snapshot, and only then sets it aside. Readers execute from the one before.

@@ -47,9 +47,9 @@ impl Archive {
 
     /// The lowest block that a pack holds, or that follows a snapshot.
     pub(crate) fn lowest_held(&self) -> Result<Option<Height>> {
-        let above_snapshot = self.snapshots()?.first().map(|it| it.height.next());
+        let above_snapshot = self.snapshot_from(Height(0))?.map(|it| it.height.next());
         for directory in self.directories_from(Height(0))? {
-            if let Some(pack) = self.packs_in(&directory)?.first() {
+            if let Some(pack) = self.packs_in(directory?)?.first() {
                 return Ok(above_snapshot.into_iter().chain([pack.first]).min());
             }
         }

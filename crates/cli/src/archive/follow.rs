@@ -52,7 +52,7 @@ pub(super) struct FollowArgs {
     /// The longest time between two snapshots.
     #[arg(long, default_value_t = 86_400, value_name = "SECONDS")]
     snapshot_seconds: u64,
-    /// How fast each copy is read again in search of decay.
+    /// How fast each copy is read again in search of decay, besides twice what is archived meanwhile.
     #[arg(long, default_value = "16", value_name = "MIB")]
     scrub_mib_per_second: NonZero<u32>,
     #[command(flatten)]

@@ -24,7 +24,7 @@ pub(super) fn status(args: &Copies, json: bool) -> Result<ExitCode> {
     let lines = String::from_iter(alarms.iter().map(line));
     let reader =
         Reader::open(archive, keys).map_err(|error| anyhow::anyhow!("{error:#}{lines}"))?;
-    let (first, end, snapshots) = (reader.first, reader.end.header, reader.snapshots());
+    let (first, end, snapshots) = (reader.first, reader.end.header, reader.snapshots()?);
     let describe =
         |it: &Alarm| json!({ "kind": it.kind, "height": it.height, "summary": it.summary });
     let summary = json!({
