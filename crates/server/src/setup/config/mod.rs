@@ -12,7 +12,7 @@ use std::{
     fs,
     net::SocketAddr,
     num::{NonZeroU32, NonZeroU64, NonZeroUsize},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
     str::FromStr,
     time::Duration,
@@ -24,6 +24,10 @@ use kestrel_store::RealDisk;
 use kestrel_types::{
     ClusterId, ClusterKeys, Digest, REPLICA_IDS, ReplicaId, ReplicaMap, Roster, RulesSet,
     VerifyingKey,
+};
+use rustix::{
+    fs::{StatVfsMountFlags, statvfs},
+    process::geteuid,
 };
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
@@ -414,9 +418,19 @@ fn read(key: &str, path: &Path) -> Result<String, ConfigError> {
     })
 }
 
+/// The group may read a secret whose mode this user cannot change. That is how Kubernetes, systemd and an
+/// administrator hand one to a service.
 fn read_secret(key: &str, path: &Path) -> Result<String, ConfigError> {
-    if fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
-        let remedy = format!("run `chmod 600 {}`", path.display());
+    let Ok(file) = fs::metadata(path) else { return read(key, path) };
+    let is_read_only = statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY));
+    let (forbidden, remedy) = if is_read_only {
+        (0o037, "mount it with the mode 0400 or 0440, which is `defaultMode` in Kubernetes".into())
+    } else if file.uid() != geteuid().as_raw() && !geteuid().is_root() {
+        (0o037, format!("have its owner run `chmod 640 {}`", path.display()))
+    } else {
+        (0o077, format!("run `chmod 600 {}`", path.display()))
+    };
+    if file.mode() & forbidden != 0 {
         return Err(ConfigError::new(key, "other users can get at this secret", remedy));
     }
     read(key, path)

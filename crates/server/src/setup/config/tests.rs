@@ -1,3 +1,5 @@
+use std::os::unix::fs::PermissionsExt;
+
 use kestrel_net::tls::Tls;
 use kestrel_types::Digest;
 use tempfile::TempDir;
