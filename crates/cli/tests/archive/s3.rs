@@ -9,6 +9,9 @@ const SECRET: &str = "only-for-this-test";
 
 struct Server {
     endpoint: String,
+    /// The bucket, as the filer serves it.
+    bucket: String,
+    agent: ureq::Agent,
     process: tokio::process::Child,
     _ports: Ports,
 }
@@ -57,7 +60,13 @@ impl Server {
         let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
         let created = || async { agent.post(&bucket).send_empty().ok() };
         eventually(created).await.context("SeaweedFS creates no bucket")?;
-        Ok(Some(Self { endpoint: format!("http://{address}"), process, _ports: ports }))
+        Ok(Some(Self {
+            endpoint: format!("http://{address}"),
+            bucket,
+            agent,
+            process,
+            _ports: ports,
+        }))
     }
 
     fn command(&self, cluster: &Cluster, words: &str) -> Result<Command> {
@@ -65,6 +74,10 @@ impl Server {
         command.envs([("AWS_ENDPOINT", &*self.endpoint), ("AWS_ALLOW_HTTP", "true")]);
         command.envs([("AWS_ACCESS_KEY_ID", "archiver"), ("AWS_SECRET_ACCESS_KEY", SECRET)]);
         Ok(command)
+    }
+
+    fn add_file(&self, name: &str) -> Result<()> {
+        Ok(self.agent.put(format!("{}{name}", self.bucket)).send_empty().map(drop)?)
     }
 
     fn signal(&self, signal: rustix::process::Signal) -> Result<()> {
@@ -107,6 +120,12 @@ async fn a_bucket_lets_the_floor_rise_and_serves_receipts_audits_and_a_restore()
         audit["height"]
     );
     assert_eq!(kestrel(format!("archive scrub --from {ARCHIVE}")).await?["repaired"], 0);
+
+    // The real snapshots are now on the second page of their listing.
+    for nth in 0..1000 {
+        server.add_file(&format!("clearing/snapshots/0000000000000-{nth}"))?;
+    }
+    assert_eq!(kestrel(format!("audit {ARCHIVE}")).await?, audit);
 
     let mut stranger = server.command(&cluster, &format!("audit {ARCHIVE}"))?;
     stranger.env("AWS_SECRET_ACCESS_KEY", "mistyped");
