@@ -121,6 +121,19 @@ tests:
           - { labels: '{alertname="KestrelHistoryIncomplete", instance="a"}', value: 1 }
           - { labels: '{alertname="KestrelCertificateExpiring", instance="a"}', value: 1 }
 
+  - name: a is short of inodes, and the file system of b has no fixed number
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_disk_free_inodes{instance="a"}', values: 50x20 }
+      - { series: 'kestrel_disk_inodes{instance="a"}', values: 1000x20 }
+      - { series: 'kestrel_disk_free_inodes{instance="b"}', values: 0x20 }
+      - { series: 'kestrel_disk_inodes{instance="b"}', values: 0x20 }
+    promql_expr_test:
+      - eval_time: 20m
+        expr: count by (instance) (ALERTS{alertname="KestrelDiskFilling", alertstate="firing"})
+        exp_samples:
+          - { labels: '{instance="a"}', value: 1 }
+
   - name: from 10m, a stranger and a member attack a, many addresses attack b, and c has everyday refusals
     interval: 15s
     input_series:

@@ -110,6 +110,7 @@ groups:
         expr: |
           kestrel_disk_free_bytes / kestrel_disk_size_bytes < 0.1
             or predict_linear(kestrel_disk_free_bytes[6h], 24 * 3600) < 0
+            or kestrel_disk_free_inodes / kestrel_disk_inodes < 0.1
         for: 15m
         labels: { severity: page }
         annotations:

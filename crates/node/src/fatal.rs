@@ -19,7 +19,7 @@ pub enum Fatal {
     /// The disk is full or failing. A failed sync cannot be tried again: the kernel may have
     /// dropped the pages and will report success.
     #[error(
-        "the disk failed: {0}. Free some space outside the data directory, or copy that directory \
+        "the disk failed: {0}. Free some space or inodes outside the data directory, or copy that directory \
          to a larger or sound disk, and start the replica again. If it is only full, a start frees \
          the ballast, and the replica then waits for `kestrel archive` or `kestrel floor` to raise the \
          floor. Delete no file yourself"

@@ -3,6 +3,8 @@
 //! A start needs space before the replica can learn that it may delete anything. So each start releases
 //! the ballast, and takes it again only when the disk has as much to spare besides. Trying that also
 //! reveals a quota, which the free space does not show.
+//!
+//! A disk can also run out of inodes. Once they are scarce, some are held back in the same way, as empty files.
 
 use std::{io, time::Duration};
 
@@ -10,6 +12,11 @@ use kestrel_replica::Room;
 use kestrel_store::{Disk, File, HistoryReader};
 
 const BALLAST: &str = "ballast";
+/// So many inodes are held back, once the disk has fewer than the second figure.
+const BALLAST_FILES: u64 = 32;
+const SCARCE_FILES: u64 = 1 << 16;
+/// The reserve has an inode for each so many of its bytes, and [`BALLAST_FILES`] more.
+const BYTES_PER_FILE: u64 = 8 << 20;
 /// The pause after an attempt to take the ballast has failed.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -39,21 +46,40 @@ pub(crate) struct Space<D: Disk> {
     /// What the ballast holds.
     held_bytes: u64,
     retry_at: Duration,
+    inodes: Inodes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Inodes {
+    NotHeld,
+    Held,
+    /// The file system says that it has none, and creates files all the same.
+    Miscounted,
 }
 
 /// Frees the ballast's space for a start. That works on a disk with no byte left.
 pub(crate) fn release_ballast(disk: &impl Disk) -> io::Result<()> {
-    if disk.list()?.iter().any(|name| name == BALLAST) {
-        disk.remove(BALLAST)?;
-        disk.sync()?;
-    }
-    Ok(())
+    let mut names = disk.list()?;
+    names.retain(|name| name == BALLAST || file_names().any(|it| it == *name));
+    names.iter().try_for_each(|name| disk.remove(name))?;
+    if names.is_empty() { Ok(()) } else { disk.sync() }
+}
+
+fn file_names() -> impl Iterator<Item = String> {
+    (0..BALLAST_FILES).map(|nth| format!("{BALLAST}-{nth:02}"))
 }
 
 impl<D: Disk> Space<D> {
     /// For a disk whose ballast has been released.
     pub(crate) fn new(disk: D, options: SpaceOptions, history: HistoryReader<D>) -> Self {
-        Self { disk, options, history, held_bytes: 0, retry_at: Duration::ZERO }
+        Self {
+            disk,
+            options,
+            history,
+            held_bytes: 0,
+            retry_at: Duration::ZERO,
+            inodes: Inodes::NotHeld,
+        }
     }
 
     /// Grows the ballast if that is due, and says how much room is left.
@@ -69,9 +95,30 @@ impl<D: Disk> Space<D> {
         if is_due && !self.grow_to(ballast)? {
             self.retry_at = now + RETRY_INTERVAL;
         }
+        let by_inodes = if ballast > 0 { self.review_inodes(reserve)? } else { Room::Ample };
         Ok(match self.held_bytes {
             0 if ballast > 0 => Room::Exhausted,
+            _ if by_inodes != Room::Ample => by_inodes,
             _ if ballast > 0 && free - self.held_bytes < reserve + 2 * snapshot_bytes => Room::Low,
+            _ => Room::Ample,
+        })
+    }
+
+    fn review_inodes(&mut self, reserve_bytes: u64) -> io::Result<Room> {
+        let free = self.disk.free_files().filter(|it| *it < SCARCE_FILES);
+        let Some(free) = free else { return Ok(Room::Ample) };
+        if self.inodes == Inodes::NotHeld && (free == 0 || free >= 2 * BALLAST_FILES) {
+            match file_names().try_for_each(|name| self.disk.create(&name).map(drop)) {
+                Ok(()) => self.inodes = if free == 0 { Inodes::Miscounted } else { Inodes::Held },
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    file_names().try_for_each(|name| self.disk.remove(&name))?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(match self.inodes {
+            Inodes::NotHeld => Room::Exhausted,
+            Inodes::Held if free < BALLAST_FILES + reserve_bytes / BYTES_PER_FILE => Room::Low,
             _ => Room::Ample,
         })
     }

@@ -179,14 +179,8 @@ impl<D: Disk> SnapshotWorker<D> {
         let is_urgent = saving.is_urgent;
         let slices = if is_urgent { URGENT_SLICES } else { 1 };
         let written = saving.write_slice(self.options.slice_bytes.saturating_mul(slices));
-        // A floor and a backup each bring a snapshot, on all replicas at once, and they are how full disks are freed.
-        let is_full = written.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::StorageFull);
-        if is_full && self.room != Room::Ample {
-            tracing::warn!(height = %saving.height(), "gave up a snapshot, because the disk has no room for it");
-            self.saving.take().map(|saving| saving.draft.abandon()).transpose()?;
-            self.store.disk().sync()?;
-            self.seals.postpone(now + NO_ROOM_PAUSE);
-            return Ok(Duration::ZERO);
+        if written.as_ref().is_err_and(|it| self.is_out_of_room(it)) {
+            return self.give_up(now).map(|()| Duration::ZERO);
         }
         let (bytes, share) = written?;
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
@@ -202,6 +196,20 @@ impl<D: Disk> SnapshotWorker<D> {
             return Ok(Duration::ZERO);
         }
         Ok(self.pause_after(bytes).min(self.options.writing_max.mul_f64(share)))
+    }
+
+    /// A floor and a backup each bring a snapshot, on all replicas at once, and they are how full disks are freed. So
+    /// one that does not fit on a disk that is known to be short is given up.
+    fn is_out_of_room(&self, error: &io::Error) -> bool {
+        error.kind() == io::ErrorKind::StorageFull && self.room != Room::Ample
+    }
+
+    fn give_up(&mut self, now: Duration) -> Result<(), Fatal> {
+        tracing::warn!("gave up a snapshot, because the disk has no room for it");
+        self.saving.take().map(|saving| saving.draft.abandon()).transpose()?;
+        self.store.disk().sync()?;
+        self.seals.postpone(now + NO_ROOM_PAUSE);
+        Ok(())
     }
 
     fn pause_after(&self, bytes: usize) -> Duration {
@@ -362,7 +370,10 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                 SnapshotWork::Job(SnapshotJob::Message(route, bytes)) => {
                     self.receive(route, &bytes, now, out)?;
                 }
-                SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
+                SnapshotWork::Save(snapshot) => match self.save(*snapshot) {
+                    Err(Fatal::Disk(error)) if self.is_out_of_room(&error) => self.give_up(now)?,
+                    saved => saved?,
+                },
                 SnapshotWork::Hurry => self.saving.iter_mut().for_each(|it| it.is_urgent = true),
                 SnapshotWork::Seals(proof) => {
                     self.seals.learn(*proof, self.writing_sealed());

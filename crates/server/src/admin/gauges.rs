@@ -248,6 +248,12 @@ impl Gauges {
             let bytes = |blocks: u64| blocks as f64 * disk.f_frsize as f64;
             page.gauge("disk_free_bytes", "Room on the data disk.", bytes(disk.f_bavail))?;
             page.gauge("disk_size_bytes", "The size of the data disk.", bytes(disk.f_blocks))?;
+            page.gauge("disk_free_inodes", "Free inodes on the data disk.", disk.f_favail as f64)?;
+            page.gauge(
+                "disk_inodes",
+                "All its inodes; 0 if it has no fixed number.",
+                disk.f_files as f64,
+            )?;
         }
         let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();
         let (name, help) = ("certificate_expiry_timestamp_seconds", "When its certificate ends.");

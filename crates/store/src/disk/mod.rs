@@ -37,6 +37,11 @@ pub trait Disk: Clone + Send + Sync + 'static {
     /// About how much more can be written.
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// How many more files can be created, if the file system counts its inodes.
+    fn free_files(&self) -> Option<u64> {
+        None
+    }
+
     /// The whole of a file, if there is one.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         match self.open(name) {

@@ -27,7 +27,8 @@ fn cannot<'a>(verb: &'a str, path: &'a Path) -> impl FnOnce(io::Error) -> io::Er
         // Whatever copes with a full disk must cope with a quota too.
         let is_at_quota = error.kind() == io::ErrorKind::QuotaExceeded;
         let kind = if is_at_quota { io::ErrorKind::StorageFull } else { error.kind() };
-        io::Error::new(kind, format!("cannot {verb} {}: {error}", path.display()))
+        let hint = if kind == io::ErrorKind::FileTooLarge { ", see `ulimit -f`" } else { "" };
+        io::Error::new(kind, format!("cannot {verb} {}: {error}{hint}", path.display()))
     }
 }
 
@@ -106,6 +107,11 @@ impl Disk for RealDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let found = rustix::fs::statvfs(&*self.path)?;
         Ok(found.f_bavail.saturating_mul(found.f_frsize))
+    }
+
+    fn free_files(&self) -> Option<u64> {
+        let found = rustix::fs::statvfs(&*self.path).ok()?;
+        (found.f_files > 0).then_some(found.f_favail)
     }
 }
 

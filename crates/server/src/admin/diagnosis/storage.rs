@@ -9,7 +9,8 @@ use crate::{
 };
 
 const MAKE_ROOM: &str = "Have `kestrel archive` raise the floor, or enlarge the disk. Without an archive, \
-                         take a backup and run `kestrel floor raise --kept-in`.";
+                         take a backup and run `kestrel floor raise --kept-in`. If the disk has bytes free, \
+                         it lacks inodes: see `df -i`.";
 
 impl Diagnosis {
     pub(super) fn note_history(&mut self, copies: &Copies<'_>) {
