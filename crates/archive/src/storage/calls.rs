@@ -280,7 +280,8 @@ impl Location {
             }
         }
         names.sort_unstable();
-        for page in names.chunks(PAGE_NAMES) {
+        let runs = names.split_inclusive(|it| is_object(it) && (part.is_last)(it));
+        for page in runs.flat_map(|it| it.chunks(PAGE_NAMES)) {
             let paths = Vec::from_iter(page.iter().map(|it| root.join(it)));
             let look = move || paths.iter().map(|it| unless_absent(fs::metadata(it))).collect();
             let found: Vec<_> = self.on_disk(look).await?;
