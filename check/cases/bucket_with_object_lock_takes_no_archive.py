@@ -5,6 +5,8 @@ Promised (docs/archive.md): "The archiver needs to list, get and put". It once s
 demands, and put its first record again at each start, which a write-once bucket refuses.
 """
 
+import re
+
 from operator_kit import Bucket, Operator, verdict
 
 
@@ -21,13 +23,24 @@ class OddBucket(Bucket):
         is_hidden = kind == "one-prefix" and method == "GET" and name not in self.objects
         if is_replaced or is_hidden:
             return 403, b"<Error><Code>AccessDenied</Code></Error>"
-        return super().answer(method, name, query, headers, body)
+        status, page = super().answer(method, name, query, headers, body)
+        is_paged = query.get("prefix", "").startswith("short-pages/")
+        return status, one_row(page.decode(), query).encode() if is_paged else page
+
+
+def one_row(page, query):
+    """The next row of a listing, as a page of its own."""
+    after = query.get("continuation-token") or query.get("start-after", "")
+    rows = re.findall("(<(Contents|CommonPrefixes)><(?:Key|Prefix)>(.*?)<.*?</\\2>)", page)
+    rows = sorted((name, row) for row, _, name in rows if name > after)
+    more = f"<NextContinuationToken>{rows[0][0]}</NextContinuationToken>" if len(rows) > 1 else ""
+    return f"<ListBucketResult>{more}{rows[0][1] if rows else ''}</ListBucketResult>"
 
 
 bucket, desk, failed = OddBucket(), Operator(replicas=1).open(), []
-for seq, kind in enumerate(["locked", "no-checksums", "write-once", "one-prefix"], 1):
+for seq, kind in enumerate(["locked", "no-checksums", "write-once", "one-prefix", "short-pages"], 1):
     paid, place = desk.pay(0, seq, 5), f"s3://b/{kind}"
-    once = f"archive --once --key {desk.keys}/archiver.key --to {place}"
+    once = f"archive --once --key {desk.keys}/archiver.key --to {place} --snapshot-seconds 0"
     codes = [desk.attempt(once)[0]]
     bucket.remove(f"{kind}/blocks/")
     codes += [desk.attempt(line)[0] for line in (once, f"archive receipt {paid['height']}:0 --from {place}")]
