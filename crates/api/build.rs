@@ -15,6 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     // Rare operations are boxed, so that a plain transfer does not pay for their size.
     let mut config = tonic_prost_build::Config::new();
     config.enable_type_names();
+    config.bytes([".kestrel.v1.Columns.details"]);
     tonic_prost_build::configure()
         .boxed(".kestrel.v1.Request.operation.hold")
         .boxed(".kestrel.v1.Request.operation.confirm")

@@ -12,6 +12,8 @@ const REQUEST_BYTES: usize = 32;
 const REASON_BYTES: usize = 8;
 /// Besides the reference.
 const TRANSFER_BYTES: usize = 48;
+/// Besides the details themselves.
+const DETAILS_BYTES: usize = 4;
 /// The least that a command counts for. A longer one counts for its length.
 const COMMAND_BYTES: usize = 96;
 /// A payment id, its creation time, and the index of the id and the reference.
@@ -46,6 +48,7 @@ impl Cost {
             count += u64::from(request.operation.cost());
             bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
             bytes += references.map(str::len).sum::<usize>();
+            bytes += request.operation.details().map_or(0, |it| DETAILS_BYTES + it.len());
             bytes += request.operation.identified().map_or(0, |_| PAYMENT_ID_BYTES);
             if let Operation::Admin(admin) = request.operation.inner() {
                 accounts += u64::from(matches!(**admin, Admin::OpenAccount { .. }));

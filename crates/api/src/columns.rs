@@ -2,19 +2,24 @@
 //! decode, and mean exactly what their rows would.
 
 use kestrel_types::{
-    AccountId, Amount, Answer, BATCH_REQUESTS_MAX, Height, Identified, InvalidPaymentId, MemberId,
-    Operation, PaymentId, Place, Request, Seq, TEXT_BYTES_MAX, Transfer,
+    AccountId, Amount, Answer, BATCH_DETAILS_BYTES_MAX, BATCH_REQUESTS_MAX, Height, Identified,
+    InvalidPaymentId, MemberId, Operation, PaymentId, Place, Request, Seq, TEXT_BYTES_MAX,
+    Transfer,
 };
+use prost::bytes::Bytes;
 
 use crate::{
     Invalid, answer,
-    operation::{REQUEST_COUNT, text},
+    operation::{BATCH_DETAILS, REQUEST_COUNT, details, text},
     pb::{self, Verdict},
 };
 
 const TRANSFER: u8 = 0;
 const OFFER: u8 = 1;
 const ACCEPT: u8 = 2;
+/// These have kinds of their own, so that a release which would ignore their details refuses the batch.
+const DETAILED_TRANSFER: u8 = 3;
+const DETAILED_OFFER: u8 = 4;
 const UNEVEN: Invalid = Invalid("the lengths of the columns do not fit together");
 
 impl pb::Batch {
@@ -31,10 +36,12 @@ pub fn fits(operation: &Operation) -> bool {
         transfer.reference.as_ref().is_none_or(|it| (1..=TEXT_BYTES_MAX).contains(&it.len()))
     };
     id != Some(PaymentId::default())
-        && match operation.without_id() {
+        && match operation.without_id_and_details() {
             Operation::Transfer(transfer) => is_short(transfer),
             Operation::Offer { transfer, .. } => id.is_some() && is_short(transfer),
-            Operation::Accept { id: offer, .. } => id.is_none() && *offer != PaymentId::default(),
+            Operation::Accept { id: offer, .. } => {
+                id.is_none() && operation.details().is_none() && *offer != PaymentId::default()
+            }
             _ => false,
         }
 }
@@ -47,6 +54,8 @@ pub fn pack(requests: &[Request]) -> Option<pb::Columns> {
         (column(), column(), column(), Vec::with_capacity(requests.len()));
     let mut all = pb::Columns { from, to, amount, seq_steps, ..Default::default() };
     let (mut last_seq, mut created_s) = (0, None);
+    let mut details =
+        Vec::with_capacity(requests.iter().map(|it| it.operation.details_bytes()).sum());
     for (nth, Request { seq, operation }) in requests.iter().enumerate() {
         fits(operation).then_some(())?;
         all.seq_steps.push(seq.0.wrapping_sub(std::mem::replace(&mut last_seq, seq.0)) as i64);
@@ -68,7 +77,18 @@ pub fn pack(requests: &[Request]) -> Option<pb::Columns> {
             }
             _ => return None,
         }
+        if let Some(own) = operation.details() {
+            let is_offer = matches!(operation.inner(), Operation::Offer { .. });
+            set_byte(
+                &mut all.kinds,
+                nth,
+                if is_offer { DETAILED_OFFER } else { DETAILED_TRANSFER },
+            );
+            all.details_lengths.push(own.len() as u32);
+            details.extend_from_slice(own);
+        }
     }
+    all.details = details.into();
     for (bytes, length) in
         [(&mut all.kinds, requests.len()), (&mut all.reference_lengths, all.from.len())]
     {
@@ -102,17 +122,20 @@ impl pb::Columns {
         }
         let is_whole = |length: usize, whole: usize| length == 0 || length == whole;
         is_whole(self.kinds.len(), requests).then_some(()).ok_or(UNEVEN)?;
-        if self.kinds.iter().any(|kind| *kind > ACCEPT) {
-            return Err(Invalid("a byte of `kinds` is 0, 1 or 2"));
+        if self.kinds.iter().any(|kind| *kind > DETAILED_OFFER) {
+            return Err(Invalid("a byte of `kinds` is from 0 to 4"));
+        } else if self.details.len() > BATCH_DETAILS_BYTES_MAX {
+            return Err(BATCH_DETAILS);
         }
-        let [offers, accepts] =
-            [OFFER, ACCEPT].map(|kind| self.kinds.iter().filter(|it| **it == kind).count());
+        let count = |kind| self.kinds.iter().filter(|it| **it == kind).count();
+        let (offers, accepts) = (count(OFFER) + count(DETAILED_OFFER), count(ACCEPT));
         if offers + accepts > 0 && self.payment_ids.is_empty() {
             return Err(Invalid("offers and accepts need `payment_ids`"));
         }
         let payments = requests - accepts;
         let is_even = [self.from.len(), self.to.len(), self.amount.len()] == [payments; 3]
             && (self.lifetime_ms.len(), self.payer.len()) == (offers, accepts)
+            && self.details_lengths.len() == count(DETAILED_TRANSFER) + count(DETAILED_OFFER)
             && is_whole(self.reference_lengths.len(), payments)
             && is_whole(self.payment_ids.len(), requests * size_of::<PaymentId>());
         is_even.then_some(()).ok_or(UNEVEN)
@@ -147,15 +170,18 @@ fn unpack(all: &pb::Columns) -> Result<Vec<Request>, Invalid> {
         })
     };
     let (mut lifetimes, mut payers) = (all.lifetime_ms.iter(), all.payer.iter());
+    let (mut unread_details, mut details_lengths) =
+        (all.details.clone(), all.details_lengths.iter());
     let (mut requests, mut seq) = (Vec::with_capacity(all.seq_steps.len()), 0u64);
     for (nth, step) in all.seq_steps.iter().enumerate() {
         let mut id = all.payment_ids.as_chunks().0.get(nth).copied().map(PaymentId);
         if id == Some(PaymentId::default()) {
             return Err(Invalid(InvalidPaymentId::TEXT));
         }
-        let mut operation = match all.kinds.get(nth).copied().unwrap_or(TRANSFER) {
-            TRANSFER => Operation::Transfer(next_transfer()?),
-            OFFER => Operation::Offer {
+        let kind = all.kinds.get(nth).copied().unwrap_or(TRANSFER);
+        let mut operation = match kind {
+            TRANSFER | DETAILED_TRANSFER => Operation::Transfer(next_transfer()?),
+            OFFER | DETAILED_OFFER => Operation::Offer {
                 transfer: next_transfer()?,
                 lifetime_ms: *lifetimes.next().ok_or(UNEVEN)?,
             },
@@ -164,6 +190,10 @@ fn unpack(all: &pb::Columns) -> Result<Vec<Request>, Invalid> {
                 id: id.take().ok_or(UNEVEN)?,
             },
         };
+        if kind >= DETAILED_TRANSFER {
+            let own = details_lengths.next().and_then(|it| take_bytes(&mut unread_details, *it));
+            operation = operation.with_details(details(own)?.ok_or(UNEVEN)?);
+        }
         if let Some(id) = id {
             operation = Operation::Identified(Box::new(Identified {
                 id,
@@ -174,7 +204,12 @@ fn unpack(all: &pb::Columns) -> Result<Vec<Request>, Invalid> {
         seq = seq.wrapping_add_signed(*step);
         requests.push(Request { seq: Seq(seq), operation });
     }
-    references.is_empty().then_some(requests).ok_or(UNEVEN)
+    (references.is_empty() && unread_details.is_empty()).then_some(requests).ok_or(UNEVEN)
+}
+
+/// Takes so many bytes from the front of a column, without copying them.
+pub(crate) fn take_bytes(column: &mut Bytes, length: u32) -> Option<Bytes> {
+    (length as usize <= column.len()).then(|| column.split_to(length as usize))
 }
 
 /// The run of these answers, if they are final and follow each other in one block.

@@ -4,20 +4,22 @@
 use std::iter;
 
 use kestrel_types::{
-    AccountId, Amount, EventKind, Height, LedgerEvent, MemberId, OfferEnd, PaymentId, Reference,
-    Timestamp,
+    AccountId, Amount, Details, EventKind, Height, LedgerEvent, MemberId, OfferEnd, PaymentId,
+    Reference, Timestamp,
 };
+use prost::bytes::Bytes;
 
 use crate::{
     Invalid,
-    operation::{currency, reason},
+    columns::take_bytes,
+    operation::{currency, details, reason},
     pb,
 };
 
 const UNEVEN: Invalid = Invalid("the lengths of the columns of events do not fit together");
 
-/// An event, with the height and the time of its block.
-pub type Placed = (Height, Timestamp, LedgerEvent);
+/// An event, with the height and the time of its block, and with its details if it makes an offer.
+pub type Placed = (Height, Timestamp, LedgerEvent, Option<Details>);
 
 impl pb::EventColumns {
     /// Empty columns with room for so many events.
@@ -41,7 +43,13 @@ impl pb::EventColumns {
 
     /// Appends an event, and says so, if it is about an offer.
     #[must_use]
-    pub fn push(&mut self, height: Height, time: Timestamp, event: &LedgerEvent) -> bool {
+    pub fn push(
+        &mut self,
+        height: Height,
+        time: Timestamp,
+        event: &LedgerEvent,
+        details: Option<&Details>,
+    ) -> bool {
         let Some(id) = event.kind.payment_id() else { return false };
         match self.counts.last_mut() {
             Some(count) if self.heights.last() == Some(&height.0) => *count += 1,
@@ -52,7 +60,15 @@ impl pb::EventColumns {
             }
         }
         match event.kind {
-            EventKind::Offered { lifetime_ms, .. } => self.lifetime_ms.push(lifetime_ms),
+            EventKind::Offered { lifetime_ms, .. } => {
+                if details.is_some() || !self.details_lengths.is_empty() {
+                    let details = details.map_or(&[][..], |it| it);
+                    self.details_lengths.resize(self.lifetime_ms.len(), 0);
+                    self.details_lengths.push(details.len() as u32);
+                    self.details.extend_from_slice(details);
+                }
+                self.lifetime_ms.push(lifetime_ms);
+            }
             EventKind::OfferEnded(_, OfferEnd::Rejected(reason)) => {
                 self.reasons.extend(reason.code().into_iter().map(char::from));
             }
@@ -72,18 +88,25 @@ impl pb::EventColumns {
         true
     }
 
-    /// Checks and converts the events.
-    pub fn events(&self) -> Result<impl Iterator<Item = Result<Placed, Invalid>>, Invalid> {
+    /// Checks and converts the events. Their details share one buffer, which is not copied.
+    pub fn into_events(mut self) -> Result<Vec<Placed>, Invalid> {
         self.check_lengths()?;
+        let mut unread_details = Bytes::from(std::mem::take(&mut self.details));
+        let (mut details_lengths, mut events) =
+            (self.details_lengths.iter(), Vec::with_capacity(self.kinds.len()));
         let blocks = self.heights.iter().zip(&self.time_us).zip(&self.counts);
         let blocks = blocks.flat_map(|(block, count)| iter::repeat_n(block, *count as usize));
         let (mut references, mut reasons) = (&*self.references, &*self.reasons);
         let (mut currencies, mut lifetimes) = (&*self.currencies, self.lifetime_ms.iter());
-        Ok(blocks.enumerate().map(move |(nth, (height, time))| {
+        for (nth, (height, time)) in blocks.enumerate() {
+            let mut own_details = None;
             let id = PaymentId(self.payment_ids.as_chunks().0[nth]);
             let ended = |end| EventKind::OfferEnded(id, end);
             let kind = match pb::EventKind::try_from(i32::from(self.kinds[nth])) {
                 Ok(pb::EventKind::Offered) => {
+                    if let Some(length) = details_lengths.next() {
+                        own_details = Some(take_bytes(&mut unread_details, *length).ok_or(UNEVEN)?);
+                    }
                     EventKind::Offered { id, lifetime_ms: *lifetimes.next().ok_or(UNEVEN)? }
                 }
                 Ok(pb::EventKind::Accepted) => ended(OfferEnd::Accepted),
@@ -106,8 +129,9 @@ impl pb::EventColumns {
                 currency: currency(take(&mut currencies, 3)?)?,
                 reference: Reference::new(Some(reference)),
             };
-            Ok((Height(*height), Timestamp(*time), event))
-        }))
+            events.push((Height(*height), Timestamp(*time), event, details(own_details)?));
+        }
+        unread_details.is_empty().then_some(events).ok_or(UNEVEN)
     }
 
     fn check_lengths(&self) -> Result<(), Invalid> {
@@ -115,6 +139,7 @@ impl pb::EventColumns {
         let numbers = [&self.payer, &self.payee, &self.from, &self.to, &self.amount];
         let is_even = numbers.iter().all(|column| column.len() == events)
             && [self.index.len(), self.reference_lengths.len()] == [events; 2]
+            && [0, self.lifetime_ms.len()].contains(&self.details_lengths.len())
             && self.payment_ids.len() == events * size_of::<PaymentId>()
             && [self.time_us.len(), self.counts.len()] == [self.heights.len(); 2]
             && self.counts.iter().map(|it| u64::from(*it)).sum::<u64>() == events as u64;
@@ -146,11 +171,12 @@ mod tests {
             currency: Currency::EUR,
             reference: Reference::new(Some(&"é".repeat(nth as usize))),
         };
-        (Height((nth / 2).into()), Timestamp((nth / 2 * 7).into()), event)
+        let details = (nth == 5).then(|| Details::new(&b"for the payee"[..]).unwrap()).flatten();
+        (Height((nth / 2).into()), Timestamp((nth / 2 * 7).into()), event, details)
     }
 
     fn read(columns: &pb::EventColumns) -> Result<Vec<Placed>, Invalid> {
-        columns.events()?.collect()
+        columns.clone().into_events()
     }
 
     #[test]
@@ -158,10 +184,12 @@ mod tests {
         let (id, rejected) = (PaymentId([9; 16]), OfferEnd::Rejected("AC04".parse().unwrap()));
         let ends = [OfferEnd::Accepted, rejected, OfferEnd::Expired, OfferEnd::Cancelled];
         let kinds = ends.map(|end| EventKind::OfferEnded(id, end)).into_iter();
-        let kinds = kinds.chain([EventKind::Offered { id, lifetime_ms: 8 }]);
+        let kinds = kinds.chain([EventKind::Offered { id, lifetime_ms: 8 }; 3]);
         let events = Vec::from_iter((0..).zip(kinds).map(|(nth, kind)| event(nth, kind)));
         let mut columns = pb::EventColumns::default();
-        let mut push = |(height, time, event): &Placed| columns.push(*height, *time, event);
+        let mut push = |(height, time, event, details): &Placed| {
+            columns.push(*height, *time, event, details.as_ref())
+        };
         assert!(!push(&event(0, EventKind::HoldExpired(HoldId(1)))));
         assert!(events.iter().all(push));
         assert_eq!(read(&columns), Ok(events));
@@ -173,6 +201,9 @@ mod tests {
             |it| it.payment_ids.clear(),
             |it| it.lifetime_ms.clear(),
             |it| it.reasons.clear(),
+            |it| it.details.push(1),
+            |it| it.details_lengths[2] = 1,
+            |it| it.details_lengths.push(0),
             |it| it.reference_lengths[1] = 1,
         ];
         for cut in cuts {

@@ -4,11 +4,13 @@
 //! the ledger refuses it, and the refusal has a place in the log.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, BusinessDate, Confirm, Currency, Height, Hold,
-    HoldId, Identified, InvalidDate, InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX,
-    MemberId, Operation, PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request, Return, ReturnOf,
-    RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp, Transfer, Withdrawal,
+    AccountId, Admin, Amount, BATCH_DETAILS_BYTES_MAX, BATCH_REQUESTS_MAX, BusinessDate, Confirm,
+    Currency, Details, DetailsTooLong, Height, Hold, HoldId, Identified, InvalidDate,
+    InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId,
+    REPLICAS_MAX, Reason, ReplicaId, Request, Return, ReturnOf, RulesVersion, Seq, TEXT_BYTES_MAX,
+    Timestamp, Transfer, Withdrawal,
 };
+use prost::bytes::Bytes;
 
 use crate::{
     Invalid,
@@ -18,11 +20,16 @@ use crate::{
 };
 
 pub(crate) const REQUEST_COUNT: Invalid = Invalid("a batch holds from 1 to 1024 requests");
+pub(crate) const BATCH_DETAILS: Invalid =
+    Invalid("a batch holds at most 512 KiB of details: send these requests in several batches");
 
 /// Checks and converts the requests of one batch, any of which may be a repeat.
 pub fn requests(requests: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
     if !(1..=BATCH_REQUESTS_MAX).contains(&requests.len()) {
         return Err(REQUEST_COUNT);
+    }
+    if requests.iter().map(|it| it.details().len()).sum::<usize>() > BATCH_DETAILS_BYTES_MAX {
+        return Err(BATCH_DETAILS);
     }
     requests.into_iter().map(TryInto::try_into).collect()
 }
@@ -53,6 +60,11 @@ pub(crate) fn text(text: String) -> Result<Box<str>, Invalid> {
         return Err(Invalid("a reference or a name holds at most 64 bytes"));
     }
     Ok(text.into())
+}
+
+/// Checks a payment's details. No bytes stand for none.
+pub fn details(bytes: Option<impl Into<Bytes>>) -> Result<Option<Details>, Invalid> {
+    bytes.map_or(Ok(None), Details::new).map_err(|DetailsTooLong| Invalid(DetailsTooLong::TEXT))
 }
 
 /// Checks a currency's code.
@@ -151,7 +163,9 @@ impl From<&Request> for pb::Request {
                 reason: it.of.reason.to_string(),
             })),
             // A wrapper inside itself has no form on the wire, and a request with no operation is invalid.
-            Operation::Identified(_) | Operation::InCurrency(_) => return Self::default(),
+            Operation::Identified(_) | Operation::InCurrency(_) | Operation::Detailed(_) => {
+                return Self::default();
+            }
         };
         let identified = request.operation.identified();
         Self {
@@ -159,6 +173,7 @@ impl From<&Request> for pb::Request {
             payment_id: identified.map(|it| it.id.to_string()),
             created_s: identified.map(|it| it.created_s).filter(|created_s| *created_s != 0),
             currency: request.operation.stated_currency().map(|it| it.to_string()),
+            details: request.operation.details().map(|it| it.to_vec()),
             operation: Some(operation),
         }
     }
@@ -222,6 +237,11 @@ impl TryFrom<pb::Request> for Request {
             Some(_) => {
                 return Err(Invalid("only a transfer, an offer or a return states a `currency`"));
             }
+        };
+        let operation = match details(request.details)? {
+            None => operation,
+            Some(details) if operation.takes_details() => operation.with_details(details),
+            Some(_) => return Err(Invalid("only a transfer, an offer or a return has `details`")),
         };
         let id = request.payment_id.as_deref().map(payment_id).transpose()?;
         Ok(Self { seq: Seq(request.seq), operation: identify(operation, id, request.created_s)? })

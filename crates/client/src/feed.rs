@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kestrel_api::{Cursor, Invalid, pb};
 use kestrel_types::{
-    AccountId, Amount, ClientId, Effect, Height, LedgerEvent, MemberId, Outcome, PaymentId, Place,
-    ReplicaId, Request, ReturnOf, Timestamp,
+    AccountId, Amount, ClientId, Details, Effect, Height, LedgerEvent, MemberId, Outcome,
+    PaymentId, Place, ReplicaId, Request, ReturnOf, Timestamp,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status, Streaming};
@@ -65,10 +65,12 @@ pub struct Credit {
     pub payer: Option<MemberId>,
     /// The payment that it gives back, if it is a return.
     pub returns: Option<ReturnOf>,
+    /// The details of a transfer or a return. Those of an offer came with [its event](FeedEvent::details).
+    pub details: Option<Details>,
 }
 
 /// An event that concerns the member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FeedEvent {
     /// Where it stands in the log. Its [receipt](Client::receipt) is fetched by this.
     pub place: Place,
@@ -76,6 +78,8 @@ pub struct FeedEvent {
     pub time: Timestamp,
     /// What happened.
     pub event: LedgerEvent,
+    /// The offer's details, if the event makes one.
+    pub details: Option<Details>,
 }
 
 /// All that a feed holds between two cursors.
@@ -234,21 +238,20 @@ impl FeedPage {
 fn decode(page: pb::FeedPage) -> Result<(FeedPage, Cursor), Invalid> {
     let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
     let entries = page.entries.into_iter().map(entry).collect::<Result<_, _>>()?;
-    let mut events: Vec<_> = page.events.iter().map(event).collect::<Result<_, _>>()?;
+    let mut events: Vec<_> = page.events.into_iter().map(event).collect::<Result<_, _>>()?;
     if let Some(columns) = page.event_columns {
-        events.reserve(columns.kinds.len());
-        for placed in columns.events()? {
-            let (height, time, event) = placed?;
-            events.push(FeedEvent { place: Place { height, index: event.index }, time, event });
-        }
+        events.extend(columns.into_events()?.into_iter().map(|(height, time, event, details)| {
+            FeedEvent { place: Place { height, index: event.index }, time, event, details }
+        }));
     }
     Ok((FeedPage { entries, events }, next.into()))
 }
 
-pub(crate) fn event(wire: &pb::FeedEvent) -> Result<FeedEvent, Invalid> {
+pub(crate) fn event(wire: pb::FeedEvent) -> Result<FeedEvent, Invalid> {
     let event = wire.event.as_ref().ok_or(Invalid("an event is missing"))?.checked(wire.index)?;
     let place = Place { height: Height(wire.height), index: wire.index };
-    Ok(FeedEvent { place, time: Timestamp(wire.time_us), event })
+    let details = kestrel_api::details(wire.details)?;
+    Ok(FeedEvent { place, time: Timestamp(wire.time_us), event, details })
 }
 
 pub(crate) fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
@@ -263,6 +266,7 @@ pub(crate) fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
             payment_id: credit.payment_id.as_deref().map(kestrel_api::payment_id).transpose()?,
             payer: credit.payer.map(MemberId),
             returns: credit.returns.map(TryInto::try_into).transpose()?,
+            details: kestrel_api::details(credit.details)?,
             leg: credit.leg,
             from: credit.from.map(AccountId),
             to: AccountId(credit.to),

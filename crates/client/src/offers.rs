@@ -6,7 +6,8 @@ use crate::{Client, Decision, Error};
 
 impl Client {
     /// Reserves the money of `transfer` until its payee answers, or for `lifetime_ms`. That it has *settled*
-    /// means only that the offer was made. It is as safe to repeat as [`pay`](Self::pay).
+    /// means only that the offer was made. It is as safe to repeat as [`pay`](Self::pay), which also takes an offer
+    /// [with details](Operation::with_details).
     pub fn offer(
         &self,
         id: PaymentId,

@@ -139,7 +139,7 @@ impl Client {
             for entry in page.entries {
                 found.entries.push(feed::entry(entry)?);
             }
-            for event in &page.events {
+            for event in page.events {
                 found.events.push(feed::event(event)?);
             }
             let last =

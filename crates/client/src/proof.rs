@@ -12,9 +12,23 @@ use crate::{Client, Error, Freshness, call::ledger};
 
 impl Client {
     /// What the receipt of the request at `place` proves, and the receipt. It is for the request's
-    /// payer, a payee or the operator.
+    /// payer, a payee or the operator. It shows nothing of the payment's details, so a third party may see it.
     pub async fn receipt(&self, place: Place) -> Result<(Fact, Receipt), Error> {
-        let request = pb::GetReceiptRequest { height: place.height.0, index: place.index };
+        self.fetch_receipt(place, None).await
+    }
+
+    /// Likewise, but the receipt also proves the payment's [details](Receipt::details).
+    pub async fn receipt_with_details(&self, place: Place) -> Result<(Fact, Receipt), Error> {
+        self.fetch_receipt(place, Some(true)).await
+    }
+
+    async fn fetch_receipt(
+        &self,
+        place: Place,
+        with_details: Option<bool>,
+    ) -> Result<(Fact, Receipt), Error> {
+        let request =
+            pb::GetReceiptRequest { height: place.height.0, index: place.index, with_details };
         let receipt =
             self.call(request, |to, it| async { ledger(to).get_receipt(it).await }).await?;
         let keys = self.keys_for(receipt.finality.clone()).await?;

@@ -1,7 +1,9 @@
 //! An account's entries, page by page.
 
 use kestrel_api::{Cursor, currency, pb};
-use kestrel_types::{AccountId, Balance, Currency, Height, PaymentId, Place, ReturnOf, Timestamp};
+use kestrel_types::{
+    AccountId, Balance, Currency, Details, Height, PaymentId, Place, ReturnOf, Timestamp,
+};
 
 use crate::{Client, Error, Freshness, Read, call::ledger};
 
@@ -20,6 +22,8 @@ pub struct Period {
     pub cursor: Option<Cursor>,
     /// About how many entries a page holds: 100 by default, 1,000 at most.
     pub limit: Option<u32>,
+    /// Whether to give each entry's [details](Entry::details), which takes longer.
+    pub with_details: bool,
 }
 
 /// One page. The opening balance and the changes add up to the closing balance.
@@ -63,6 +67,10 @@ pub struct Entry {
     pub payment_id: Option<PaymentId>,
     /// The payment that it gives back, if it is a return.
     pub returns: Option<ReturnOf>,
+    /// The payment's details, if it has any and they were [asked for](Period::with_details).
+    pub details: Option<Details>,
+    /// Whether they were asked for and cannot be known, since the accepted offer itself is past retention.
+    pub details_unknown: bool,
 }
 
 impl From<&Entry> for pb::StatementEntry {
@@ -78,6 +86,8 @@ impl From<&Entry> for pb::StatementEntry {
             reference: entry.reference.clone().unwrap_or_default(),
             payment_id: entry.payment_id.map(|id| id.to_string()),
             returns: entry.returns.map(Into::into),
+            details: entry.details.clone().map(Into::into),
+            details_unknown: entry.details_unknown.then_some(true),
         }
     }
 }
@@ -99,6 +109,7 @@ impl Client {
             cursor: period.cursor.map(Into::into),
             limit: period.limit.unwrap_or_default(),
             reference: String::new(),
+            with_details: period.with_details.then_some(true),
             token,
         };
         let (read, page) = self
@@ -106,6 +117,8 @@ impl Client {
             .await?;
         let entry = |entry: pb::StatementEntry| {
             Ok(Entry {
+                details_unknown: entry.details_unknown(),
+                details: kestrel_api::details(entry.details)?,
                 returns: entry.returns.map(TryInto::try_into).transpose()?,
                 payment_id: entry.payment_id.as_deref().map(kestrel_api::payment_id).transpose()?,
                 place: Place { height: Height(entry.height), index: entry.index },

@@ -138,17 +138,19 @@ impl From<&Credit> for pb::Credit {
             payment_id: credit.payment_id.map(|id| id.to_string()),
             returns: credit.returns.map(Into::into),
             payer: credit.payer.map(|member| member.0),
+            details: credit.details.clone().map(Into::into),
         }
     }
 }
 
 impl From<&FeedEvent> for pb::FeedEvent {
-    fn from(FeedEvent { place, time, event }: &FeedEvent) -> Self {
+    fn from(FeedEvent { place, time, event, details }: &FeedEvent) -> Self {
         Self {
             height: place.height.0,
             index: place.index,
             time_us: time.0,
             event: Some(event.into()),
+            details: details.clone().map(Into::into),
         }
     }
 }

@@ -56,7 +56,7 @@ impl Model {
             Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(admin) if sender.0 != 0 => self.manage_own_keys(sender, admin),
             Operation::Admin(admin) => self.administer(admin),
-            Operation::Identified(_) | Operation::InCurrency(_) => {
+            Operation::Identified(_) | Operation::InCurrency(_) | Operation::Detailed(_) => {
                 unreachable!("a wrapper inside itself does not decode")
             }
             Operation::Offer { transfer, lifetime_ms } => {

@@ -131,7 +131,7 @@ impl Authorisation {
             signature: *signature,
             timeline: batch.timeline,
             position: position as u32,
-            stamp: Digest(hasher.stamp(request.seq, 0)),
+            stamp: Digest(hasher.own_stamp(request)),
             legs: (1..=legs).map(|part| Digest(hasher.stamp(request.seq, part))).collect(),
             leaves: without(position % GROUP_LEAVES, beside.iter().map(|it| hasher.leaf(it))),
             groups: without(position / GROUP_LEAVES, hasher.groups(requests)),
@@ -153,7 +153,8 @@ impl Authorisation {
         let accepted = signature_leaf(first, signer, &signature, self.approvers.iter().copied());
 
         let operation = receipt.signed_operation(legs.iter().zip(&self.legs).map(leg_hash))?;
-        let (position, leaf) = (self.position as usize, signed_leaf(&self.stamp.0, &operation));
+        let stamp = receipt.detailed().map_or(self.stamp.0, |it| it.salted_by_stamp(&self.stamp.0));
+        let (position, leaf) = (self.position as usize, signed_leaf(&stamp, &operation));
         let own_group = group(with(position % GROUP_LEAVES, leaf, &self.leaves)?);
         let scope = Scope { cluster: header.cluster, timeline: self.timeline, signer, expires };
         let message =

@@ -90,6 +90,10 @@ impl Operation {
     /// This operation, to be refused unless its paying account holds `currency`. Give it its id afterwards.
     #[must_use]
     pub fn in_currency(self, currency: Currency) -> Self {
+        if let Self::Detailed(mut it) = self {
+            it.operation = it.operation.in_currency(currency);
+            return Self::Detailed(it);
+        }
         Self::InCurrency(Box::new(InCurrency { currency, operation: self }))
     }
 
@@ -100,7 +104,8 @@ impl Operation {
 
     /// The currency that it states, if any.
     pub fn stated_currency(&self) -> Option<Currency> {
-        if let Self::InCurrency(it) = self.without_id() { Some(it.currency) } else { None }
+        let Self::InCurrency(it) = self.without_id_and_details() else { return None };
+        Some(it.currency)
     }
 }
 

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Annex, BusinessDate, ClientId, Credential, Currency, Digest, Height, HoldId,
-    Identified, InCurrency, KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId,
-    Return, Roster, RulesVersion, Seq, Settlement, SettlementModel, TimelineId, Timestamp,
+    AccountId, Amount, Annex, BusinessDate, ClientId, Credential, Currency, Detailed, Details,
+    Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, PaymentId,
+    Policy, Reason, ReplicaId, Return, Roster, RulesVersion, Seq, Settlement, SettlementModel,
+    TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -102,6 +103,8 @@ pub enum Operation {
     Return(Box<Return>),
     /// Another operation, which states its currency. [`Operation::inner`] sees through this too.
     InCurrency(Box<InCurrency>),
+    /// Another operation, with details for its payee. It stands inside an id, and around a currency.
+    Detailed(Box<Detailed>),
 }
 
 /// A reservation of money.
@@ -313,7 +316,9 @@ impl Operation {
                 RulesVersion::V2
             }
             Self::Return(_) => RulesVersion::V2,
-            Self::Identified(_) | Self::InCurrency(_) => self.inner().since().max(RulesVersion::V2),
+            Self::Detailed(_) => RulesVersion::V4,
+            Self::Identified(it) => it.operation.since().max(RulesVersion::V2),
+            Self::InCurrency(it) => it.operation.since().max(RulesVersion::V2),
         }
     }
 
@@ -335,6 +340,7 @@ impl Operation {
             Self::Return(it) => std::slice::from_ref(&it.transfer),
             Self::Hold(_)
             | Self::InCurrency(_)
+            | Self::Detailed(_)
             | Self::Release(_)
             | Self::Admin(_)
             | Self::Identified(_)
@@ -360,10 +366,10 @@ impl Operation {
     }
 
     /// How many transfers it counts as against a credit or a rate: a link as those that it holds, and
-    /// anything else as one.
+    /// anything else as one. Long details [add to that](Details::cost).
     #[inline]
     pub fn cost(&self) -> u32 {
-        self.transfers().len().max(1) as u32
+        self.transfers().len().max(1) as u32 + self.details().map_or(0, Details::cost)
     }
 
     /// The transfers that this operation names: its payments, or the one that it reserves for.

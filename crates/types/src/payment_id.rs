@@ -195,10 +195,10 @@ impl Operation {
         self.identified().map_or(self, |identified| &identified.operation)
     }
 
-    /// What the operation does, without its payment id and the currency that it states.
+    /// What the operation does, without its payment id, its details and the currency that it states.
     #[inline]
     pub fn inner(&self) -> &Self {
-        match self.without_id() {
+        match self.without_id_and_details() {
             Self::InCurrency(stated) => &stated.operation,
             other => other,
         }
@@ -225,6 +225,7 @@ impl Operation {
             | Self::Offer { .. }
             | Self::Return(_)
             | Self::InCurrency(_)
+            | Self::Detailed(_)
             | Self::Admin(_) => Dedup::Number,
             Self::Accept { .. } | Self::Reject { .. } => Dedup::None,
             Self::Identified(_) => Dedup::Id,
@@ -255,6 +256,8 @@ impl Request {
 pub(crate) const IDENTIFIED_VARIANT: u32 = 6;
 /// That of [`Operation::InCurrency`].
 pub(crate) const IN_CURRENCY_VARIANT: u32 = 12;
+/// That of [`Operation::Detailed`].
+pub(crate) const DETAILED_VARIANT: u32 = 13;
 
 fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
     decode_wrapped(from, &[IDENTIFIED_VARIANT], Operation::takes_id)
@@ -263,7 +266,12 @@ fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Erro
 pub(crate) fn decode_in_currency<'de, D: Deserializer<'de>>(
     from: D,
 ) -> Result<Operation, D::Error> {
-    decode_wrapped(from, &[IDENTIFIED_VARIANT, IN_CURRENCY_VARIANT], Operation::takes_currency)
+    let barred = &[IDENTIFIED_VARIANT, DETAILED_VARIANT, IN_CURRENCY_VARIANT];
+    decode_wrapped(from, barred, Operation::takes_currency)
+}
+
+pub(crate) fn decode_detailed<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
+    decode_wrapped(from, &[IDENTIFIED_VARIANT, DETAILED_VARIANT], Operation::takes_details)
 }
 
 /// Looks at the variant before it decodes the rest, or deeply nested wrappers would overflow the stack.

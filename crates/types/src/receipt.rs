@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admin, Authorisation, Credential, Currency, Digest, Effect, EventKind, Executed, Fact,
-    Finality, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Payment, PaymentId, Place, Seq,
-    Transfer, Unproven, Verifier, Withdrawal,
+    Admin, Authorisation, Credential, Currency, Detailed, Details, Digest, Effect, EventKind,
+    Executed, Fact, Finality, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Payment,
+    PaymentId, Place, Seq, Transfer, Unproven, Verifier, Withdrawal,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -195,6 +195,29 @@ impl Receipt {
         self
     }
 
+    /// The payment's details, if the receipt shows them. [`verify`](Self::verify) checks them too.
+    pub fn details(&self) -> Option<&Details> {
+        if let Content::Whole(operation, _) = &self.content { operation.details() } else { None }
+    }
+
+    /// The receipt for somebody who must not learn the payment's details. It keeps only their salted hashes, and
+    /// so hides the sender's numbers too. A receipt that shows no details stays as it is.
+    #[must_use]
+    pub fn without_details(mut self) -> Self {
+        if let Content::Whole(Operation::Detailed(it), currency) = self.content {
+            self.numbers = Numbers::Sealed(Digest(it.salted_by_seal(&self.numbers.seal())));
+            if let Some(signed) = &mut self.authorisation {
+                signed.stamp = Digest(it.salted_by_stamp(&signed.stamp.0));
+            }
+            self.content = Content::Whole(it.operation, currency);
+        }
+        self
+    }
+
+    pub(crate) fn detailed(&self) -> Option<&Detailed> {
+        if let Content::Whole(operation, _) = &self.content { operation.detailed() } else { None }
+    }
+
     /// Where the request stands in the log.
     pub fn place(&self) -> Place {
         Place { height: self.finality.header.height, index: self.path.index }
@@ -237,8 +260,9 @@ impl Receipt {
     }
 
     fn leaf(&self) -> Option<Node> {
-        let mut message = Message::default();
-        message.head(&self.numbers.seal(), Effect::Recorded(self.outcome), self.member);
+        let (mut message, seal) = (Message::default(), self.numbers.seal());
+        let seal = self.detailed().map_or(seal, |it| it.salted_by_seal(&seal));
+        message.head(&seal, Effect::Recorded(self.outcome), self.member);
         message.payment_id(self.payment_id);
         match &self.content {
             Content::Whole(Operation::Linked(_) | Operation::Identified(_), _) => return None,
@@ -325,6 +349,7 @@ impl Fact {
                 | Operation::Reject { .. }
                 | Operation::Linked(_)
                 | Operation::InCurrency(_)
+                | Operation::Detailed(_)
                 | Operation::Identified(_) => return None,
             },
         })

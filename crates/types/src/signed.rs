@@ -8,6 +8,8 @@
 //! message  = prefix, S(4, cluster, timeline, member, key, expires, groups)
 //! ```
 //!
+//! A request with details has `S(6, S(5, salt, client, seq, id), SHA-256(details))` in place of `stamp(0)`.
+//!
 //! `S(n, ...)` is SHA-256 of the byte `n` and the rest, so that any language can sign with its standard
 //! library. An operation is written by the same encoder as in a receipt's leaf. The tree lets a receipt
 //! show one request's signature without the rest of its batch, and the stamps blind that rest.
@@ -73,7 +75,18 @@ impl RequestHasher {
         hasher.chain_update([part as u8]).finalize().into()
     }
 
-    pub(crate) fn leaf(&mut self, Request { seq, operation }: &Request) -> Node {
+    /// The stamp of the request itself. Requests with no number share theirs, and receipts show it. So one that
+    /// salts details also depends on the payment id.
+    pub(crate) fn own_stamp(&self, Request { seq, operation }: &Request) -> Node {
+        if operation.details().is_none() {
+            return self.stamp(*seq, 0);
+        }
+        let numbers = [self.client, seq.0].map(u64::to_le_bytes);
+        let hasher = tagged(5).chain_update(self.salt.0).chain_update(numbers.as_flattened());
+        hasher.chain_update(operation.payment_id().unwrap_or_default().0).finalize().into()
+    }
+
+    pub(crate) fn leaf(&mut self, request @ Request { seq, operation }: &Request) -> Node {
         let mut buffer = std::mem::take(&mut self.buffer);
         if let Operation::Linked(transfers) = operation.inner() {
             let leg = |(nth, transfer)| signed_leg(&self.stamp(*seq, nth + 1), transfer);
@@ -83,7 +96,9 @@ impl RequestHasher {
             buffer.clear().operation(operation);
         }
         self.buffer = buffer;
-        signed_leaf(&self.stamp(*seq, 0), &self.buffer)
+        let stamp = self.own_stamp(request);
+        let stamp = operation.detailed().map_or(stamp, |it| it.salted_by_stamp(&stamp));
+        signed_leaf(&stamp, &self.buffer)
     }
 
     pub(crate) fn groups(&mut self, requests: &[Request]) -> impl Iterator<Item = Node> {

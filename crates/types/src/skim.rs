@@ -5,10 +5,11 @@
 //! requests differently.
 
 use crate::{
-    AccountId, Batch, Block, ClientId, Currency, MemberId, PaymentId, Request, RulesVersion,
+    AccountId, Batch, Block, ClientId, Currency, DETAILS_BYTES_MAX, MemberId, PaymentId, Request,
+    RulesVersion,
     block::Parts,
     codec,
-    payment_id::{IDENTIFIED_VARIANT, IN_CURRENCY_VARIANT},
+    payment_id::{DETAILED_VARIANT, IDENTIFIED_VARIANT, IN_CURRENCY_VARIANT},
 };
 
 /// The positions of these among the variants of [`Operation`](crate::Operation).
@@ -27,7 +28,7 @@ pub struct Skimmed<'a> {
     pub gist: Gist,
 }
 
-/// Whom a request concerns, whatever its payment id and its currency.
+/// Whom a request concerns, whatever its payment id, its details and its currency.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "the fields are those of the operations")]
 pub enum Gist {
@@ -83,6 +84,11 @@ fn common(bytes: &mut &[u8], rules: RulesVersion) -> Option<Gist> {
     }
     if variant == IDENTIFIED_VARIANT {
         let _id_and_date = bytes.split_off(..size_of::<PaymentId>() + size_of::<u32>())?;
+        variant = take_byte(bytes)?;
+    }
+    if variant == DETAILED_VARIANT && rules >= RulesVersion::V4 {
+        let length = codec::take_number(bytes)?.try_into().ok()?;
+        bytes.split_off(..length).filter(|_| (1..=DETAILS_BYTES_MAX).contains(&length))?;
         variant = take_byte(bytes)?;
     }
     if variant == IN_CURRENCY_VARIANT {
@@ -170,7 +176,11 @@ mod tests {
             Operation::Accept { payer: MemberId(900), id },
         ];
         let annex = Annex { absent_through: Height(9), ..Annex::default() };
+        let details = crate::Details::new(&b"abc"[..]).unwrap();
+        let detailed = [0, 2].map(|nth| operations[nth].clone().with_details(details.clone()));
         for (bytes, rules, in_place) in [
+            (block(&detailed, Annex::default()), RulesVersion::V4, Some(4)),
+            (block(&detailed, Annex::default()), RulesVersion::V3, None),
             (block(&operations, annex), RulesVersion::V2, Some(6)),
             (block(&operations[..2], Annex::default()), RulesVersion::V1, Some(2)),
             (block(&operations, Annex::default()), RulesVersion::V1, None),

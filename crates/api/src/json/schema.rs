@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_types::{BATCH_REQUESTS_MAX, LINKED_TRANSFERS_MAX, TEXT_BYTES_MAX};
+use kestrel_types::{BATCH_REQUESTS_MAX, DETAILS_BYTES_MAX, LINKED_TRANSFERS_MAX, TEXT_BYTES_MAX};
 use prost_reflect::{EnumDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor};
 use serde_json::{Map, Value, json};
 
@@ -173,6 +173,7 @@ pub fn call_description(name: &str) -> Option<String> {
 fn bounds(field: &FieldDescriptor) -> Vec<(&'static str, Value)> {
     match (field.parent_message().name(), field.name()) {
         (_, "reference" | "name") => vec![("maxLength", TEXT_BYTES_MAX.into())],
+        (_, "details") => vec![("maxLength", (2 * DETAILS_BYTES_MAX).into())],
         (_, "currency") => vec![("pattern", "^[A-Z]{3}$".into())],
         (_, "payment_id") => vec![("format", "uuid".into())],
         (_, "hash") => vec![("pattern", "^[0-9a-f]{64}$".into())],

@@ -142,7 +142,7 @@ fn add_entries(
     for ((index, (_, request)), _) in
         requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled))
     {
-        for Movement { leg, from, to, amount, reference, payment_id, returns } in
+        for Movement { leg, from, to, amount, reference, payment_id, returns, .. } in
             Movement::at(block, index, &request.operation)
         {
             let (counterparty, change) = if to == account {
@@ -168,6 +168,8 @@ fn add_entries(
                 reference,
                 payment_id,
                 returns,
+                details: None,
+                details_unknown: false,
             });
         }
     }

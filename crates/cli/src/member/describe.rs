@@ -199,6 +199,13 @@ pub(super) fn describe_operation(operation: &Operation) -> String {
         Operation::Identified(it) => {
             format!("{} with id {}", describe_operation(&it.operation), it.id)
         }
+        Operation::Detailed(it) => {
+            format!(
+                "{} with {} bytes of details",
+                describe_operation(&it.operation),
+                operation.details_bytes()
+            )
+        }
         Operation::InCurrency(it) => {
             format!("{} in {}", describe_operation(&it.operation), it.currency)
         }
@@ -247,7 +254,7 @@ pub(super) fn describe_entry(entry: &FeedEntry) -> String {
     format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; "))
 }
 
-pub(super) fn describe_event(FeedEvent { place, time: at, event }: &FeedEvent) -> String {
+pub(super) fn describe_event(FeedEvent { place, time: at, event, .. }: &FeedEvent) -> String {
     let (kind, transfer) = (describe_kind(event), describe_transfer(&event.payment().transfer));
     format!("{:<14} {} {kind}: {transfer}", place_text(*place), time(*at))
 }

@@ -68,6 +68,7 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
         to_time: args.until,
         cursor: args.cursor,
         limit: Some(if args.csv { 1_000 } else { args.limit }),
+        with_details: false,
     };
     let read = |period| {
         let page = session.client.statement(args.account, period, Freshness::Session);

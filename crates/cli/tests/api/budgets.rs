@@ -28,6 +28,7 @@ async fn send_long_links(member: &Caller) {
         operation: Some(link.clone()),
         created_s: None,
         currency: None,
+        details: None,
         payment_id: None,
     });
     let batches = vec![pb::Batch {

@@ -185,6 +185,7 @@ pub(crate) fn batch(seq: u64, from: u64, to: u64, amount: u64) -> pb::Batch {
             operation,
             created_s: None,
             currency: None,
+            details: None,
             payment_id: None,
         }],
         timeline: None,

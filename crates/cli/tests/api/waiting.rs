@@ -83,6 +83,7 @@ fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
         operation: operation.clone(),
         created_s: None,
         currency: None,
+        details: None,
         payment_id: None,
     };
     pb::Batch {

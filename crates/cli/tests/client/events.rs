@@ -33,7 +33,7 @@ async fn on_an_idle_ledger_a_holds_expiry_reaches_its_owner_and_nobody_else() {
         assert_eq!(held.outcome, Outcome::Settled);
     }
 
-    let expiry = events(&mut feed, 1).await[0];
+    let expiry = events(&mut feed, 1).await.remove(0);
     assert_eq!(expiry.event.kind, EventKind::HoldExpired(HoldId(1)));
     assert_eq!(expiry.event.payment(), Payment { transfer, currency: Currency::EUR });
     assert_eq!(bank.receipt(expiry.place).await.unwrap().0, Fact::Unpaid(expiry.event));
@@ -43,7 +43,10 @@ async fn on_an_idle_ledger_a_holds_expiry_reaches_its_owner_and_nobody_else() {
         assert_eq!(others.next_page().await.unwrap(), Default::default());
     }
     for replica in cluster.ids() {
-        assert_eq!(events(&mut bank.pinned(replica).feed(start), 1).await, [expiry]);
+        assert_eq!(
+            events(&mut bank.pinned(replica).feed(start), 1).await,
+            std::slice::from_ref(&expiry)
+        );
     }
 
     let (_, page) = kestrel(&cluster, "feed");

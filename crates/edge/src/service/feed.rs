@@ -176,7 +176,9 @@ fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::Fe
     let events = &page.events[..page.events.partition_point(|one| one.height <= through)];
     let mut event_columns = (takes_columns && !events.is_empty())
         .then(|| Box::new(pb::EventColumns::with_capacity(events.len())));
-    event_columns.take_if(|all| !events.iter().all(|it| all.push(it.height, it.time, &it.event)));
+    event_columns.take_if(|all| {
+        !events.iter().all(|it| all.push(it.height, it.time, &it.event, it.details.as_ref()))
+    });
     let events = events.iter().take_while(|_| event_columns.is_none()).map(event).collect();
     (pb::FeedPage { entries, events, event_columns, next: None }, next)
 }
@@ -185,12 +187,13 @@ fn is_empty(page: &pb::FeedPage) -> bool {
     page.entries.is_empty() && page.events.is_empty() && page.event_columns.is_none()
 }
 
-pub(super) fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {
+pub(super) fn event(FeedEvent { height, time, event, details }: &FeedEvent) -> pb::FeedEvent {
     pb::FeedEvent {
         height: height.0,
         index: event.index,
         time_us: time.0,
         event: Some(event.into()),
+        details: details.as_ref().map(|it| it.to_vec()),
     }
 }
 
@@ -205,6 +208,7 @@ pub(super) fn entry(entry: FeedEntry) -> pb::FeedEntry {
         payment_id: movement.payment_id.map(|id| id.to_string()),
         returns: movement.returns.map(Into::into),
         payer: entry.payer.map(|member| member.0),
+        details: movement.details.map(Into::into),
     };
     pb::FeedEntry {
         height: entry.place.height.0,

@@ -170,7 +170,8 @@ impl Service {
         let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
         let build = move |history: &History| {
             let whole = history.receipt(&block, index, finality, signer);
-            Ok(whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) }))
+            let own = whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) });
+            Ok(own.map(|own| if request.with_details() { own } else { own.without_details() }))
         };
         let receipt = self.look_up(key, height, build).await?;
         Ok((&receipt.ok_or_else(|| not_found("request"))?).into())
@@ -317,6 +318,8 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
         reference: movement.reference.map(String::from).unwrap_or_default(),
         payment_id: movement.payment_id.map(|id| id.to_string()),
         returns: movement.returns.map(Into::into),
+        details: movement.details.map(Into::into),
+        details_unknown: None,
     }
 }
 

@@ -40,6 +40,7 @@ impl Service {
             serving: status.serving && status.date.is_known && !self.lockout().is_closed(),
             cluster: self.gateway.cluster().0.0.into(),
             final_height: status.final_header.height.0,
+            takes_details: Some(true),
         }
     }
 

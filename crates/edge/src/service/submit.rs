@@ -56,6 +56,7 @@ impl Service {
             payment_id,
             created_s,
             currency,
+            details,
             since,
             since_time_us,
             client,
@@ -69,8 +70,14 @@ impl Service {
         } = request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
-        let request =
-            pb::Request { seq, payment_id, created_s, currency, operation: Some(transfer) };
+        let request = pb::Request {
+            seq,
+            payment_id,
+            created_s,
+            currency,
+            details,
+            operation: Some(transfer),
+        };
         let batch = pb::SubmitBatchRequest {
             client,
             requests: vec![request],

@@ -30,7 +30,8 @@ cases! {
         Operation::Transfer(_), Operation::Linked(_), Operation::Hold(_), Operation::Confirm(_),
         Operation::Release(_),
     ]
-    V2: [Operation::Identified(_) | Operation::Offer { .. } | Operation::Return(_), Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }, Operation::InCurrency(_)];
+    V2: [Operation::Identified(_) | Operation::Offer { .. } | Operation::Return(_), Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }, Operation::InCurrency(_)]
+    V4: [Operation::Detailed(_)];
     Operation::Admin(admin) => command_case(admin)
 }
 

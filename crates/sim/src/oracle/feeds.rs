@@ -46,7 +46,11 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
         EventKind::OfferEnded(..) => [event.from, event.to].map(workload::owner).contains(&member),
         EventKind::Withdrawn => [workload::owner(event.from), MemberId::OPERATOR].contains(&member),
     });
-    own.map(move |&event| FeedEvent { height, time, event })
+    own.map(move |&event| {
+        let request = block.body.requests().nth(event.index as usize);
+        let details = request.and_then(|(_, it)| it.operation.details().cloned());
+        FeedEvent { height, time, event, details }
+    })
 }
 
 fn movements(operation: &Operation, event: Option<&LedgerEvent>) -> Vec<Movement> {
@@ -62,6 +66,7 @@ fn movements(operation: &Operation, event: Option<&LedgerEvent>) -> Vec<Movement
             reference: reference.map(Box::from),
             payment_id,
             returns: None,
+            details: None,
         }];
     }
     let accepted =
@@ -76,6 +81,7 @@ fn movements(operation: &Operation, event: Option<&LedgerEvent>) -> Vec<Movement
         reference: it.reference,
         payment_id,
         returns: operation.as_return().map(|it| it.of),
+        details: operation.details().cloned(),
     };
     payments.map(movement).collect()
 }

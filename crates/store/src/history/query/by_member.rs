@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hashbrown::HashSet;
-use kestrel_types::{Executed, Height, LedgerEvent, MemberId, Timestamp, codec};
+use kestrel_types::{Details, Executed, Height, LedgerEvent, MemberId, Timestamp, codec};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
@@ -82,7 +82,8 @@ impl FeedBlock {
             events.listed.reserve(2 * all_events.len());
         }
         for event in all_events {
-            events.push(event.readers().filter(|it| scope.events.has(*it)), &decoded.placed(event));
+            let readers = event.readers().filter(|it| scope.events.has(*it));
+            events.push(readers, &(decoded.placed(event), decoded.details_of(event)));
         }
         let (entries, events) = (entries.grouped(), events.grouped());
         Self { height: header.height, time: header.time, scope, entries, events }
@@ -101,7 +102,10 @@ impl FeedBlock {
     }
 
     /// Likewise.
-    pub(super) fn events(&self, member: MemberId) -> impl Iterator<Item = LedgerEvent> {
+    pub(super) fn events(
+        &self,
+        member: MemberId,
+    ) -> impl Iterator<Item = (LedgerEvent, Option<Details>)> {
         self.events.of(member)
     }
 

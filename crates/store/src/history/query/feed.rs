@@ -1,7 +1,7 @@
 //! A member's feed: what it sent, what it was paid and its events, in the order of the log. A reader's whole
 //! state is a [`Place`], so it can go on at any replica, and a slow one holds nothing here.
 
-use kestrel_types::{Header, Height, MemberId, Operation, Place, codec};
+use kestrel_types::{Details, Header, Height, MemberId, Operation, Place, codec};
 
 use super::{
     by_member::FeedBlock,
@@ -22,6 +22,10 @@ fn weight(operation: &Operation) -> usize {
         Operation::Admin(admin) => (codec::encoded_len(admin) / TRANSFER_BYTES).max(1),
         _ => operation.cost() as usize,
     }
+}
+
+fn details_weight(details: Option<&Details>) -> usize {
+    details.map_or(0, |it| it.cost() as usize)
 }
 
 /// A page that is being filled.
@@ -47,7 +51,8 @@ impl PageBuilder {
         FeedEntry::at(member, decoded, index).into_iter().for_each(|entry| self.add_entry(entry));
         let event = decoded.block.executed.event(index);
         if let Some(event) = event.filter(|it| it.readers().any(|it| it == member)) {
-            self.add_event(FeedEvent { height, time, event: *decoded.placed(event) });
+            let details = decoded.details_of(event).cloned();
+            self.add_event(FeedEvent { height, time, event: *decoded.placed(event), details });
         }
     }
 
@@ -59,18 +64,18 @@ impl PageBuilder {
         let mut events = block.events(member).peekable();
         loop {
             let indexes =
-                [entries.peek().map(|it| it.place.index), events.peek().map(|it| it.index)];
+                [entries.peek().map(|it| it.place.index), events.peek().map(|(it, _)| it.index)];
             let place = Place { height, index: indexes.into_iter().flatten().min()? };
             let entry = entries.next_if(|it| it.place == place);
-            let event = events.next_if(|it| it.index == place.index);
+            let event = events.next_if(|(it, _)| it.index == place.index);
             if place < from {
                 continue;
             } else if self.is_full() {
                 return Some(place);
             }
             entry.into_iter().for_each(|entry| self.add_entry(entry));
-            if let Some(event) = event {
-                self.add_event(FeedEvent { height, time: block.time, event });
+            if let Some((event, details)) = event {
+                self.add_event(FeedEvent { height, time: block.time, event, details });
             }
         }
     }
@@ -78,13 +83,14 @@ impl PageBuilder {
     fn add_entry(&mut self, entry: FeedEntry) {
         let sent = entry.sent.as_ref().map(|sent| weight(&sent.request.operation));
         self.transfers += sent.unwrap_or(entry.received.len());
+        self.transfers += details_weight(entry.received.first().and_then(|it| it.details.as_ref()));
         self.page.entries.push(entry);
     }
 
     #[inline]
     fn add_event(&mut self, event: FeedEvent) {
+        self.transfers += 1 + details_weight(event.details.as_ref());
         self.page.events.push(event);
-        self.transfers += 1;
     }
 
     /// The page, with more to read from `next` on.

@@ -1,6 +1,6 @@
 //! The payments that a settled request makes.
 
-use kestrel_types::{AccountId, Admin, Amount, Executed, Operation, PaymentId, ReturnOf};
+use kestrel_types::{AccountId, Admin, Amount, Details, Executed, Operation, PaymentId, ReturnOf};
 
 /// Money that reached one account.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -19,6 +19,8 @@ pub struct Movement<Text = Box<str>> {
     pub payment_id: Option<PaymentId>,
     /// The payment that it gives back, if it is a return.
     pub returns: Option<ReturnOf>,
+    /// The details of its request. Only an owned movement has them, and an acceptance has none.
+    pub details: Option<Details>,
 }
 
 impl<'a> Movement<&'a str> {
@@ -34,6 +36,7 @@ impl<'a> Movement<&'a str> {
             reference,
             payment_id,
             returns,
+            details: None,
         };
         let payments = (0..=u8::MAX).zip(operation.payments()).map(move |(leg, it)| Self {
             leg,
@@ -76,11 +79,13 @@ impl<'a> Movement<&'a str> {
             reference: event.reference.text(),
             payment_id: event.kind.payment_id(),
             returns: None,
+            details: None,
         }))
     }
 
-    pub(in crate::history) fn into_owned(self) -> Movement {
-        let Self { leg, from, to, amount, reference, payment_id, returns } = self;
-        Movement { leg, from, to, amount, reference: reference.map(Box::from), payment_id, returns }
+    pub(in crate::history) fn into_owned(self, details: Option<&Details>) -> Movement {
+        let Self { leg, from, to, amount, reference, payment_id, returns, .. } = self;
+        let (reference, details) = (reference.map(Box::from), details.cloned());
+        Movement { leg, from, to, amount, reference, payment_id, returns, details }
     }
 }

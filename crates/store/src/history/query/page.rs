@@ -1,6 +1,8 @@
 //! What a page of a feed holds, and how it is asked for.
 
-use kestrel_types::{ClientId, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp};
+use kestrel_types::{
+    ClientId, Details, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -35,7 +37,7 @@ pub struct FeedEntry {
 }
 
 /// An event in a member's feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FeedEvent {
     /// Its block.
     pub height: Height,
@@ -43,6 +45,8 @@ pub struct FeedEvent {
     pub time: Timestamp,
     /// What happened.
     pub event: LedgerEvent,
+    /// The offer's details, if the event makes one.
+    pub details: Option<Details>,
 }
 
 /// Asks for one page of a feed.
@@ -53,7 +57,7 @@ pub struct FeedQuery {
     /// The first place to include.
     pub from: Place,
     /// The page ends with the place that brings it to this many transfers. An event counts as one,
-    /// and so does an entry that shows none, unless it is a long command.
+    /// and so does an entry that shows none, unless it is a long command. Details count by their length.
     pub limit: usize,
     /// Whether to leave out the entries.
     pub only_events: bool,
@@ -82,7 +86,8 @@ impl FeedEntry {
     fn new(member: MemberId, decoded: &Decoded, recorded: &Recorded<'_>) -> Self {
         let Recorded { place, client, request, outcome, .. } = *recorded;
         let received = recorded.movements().filter(|one| decoded.owner(one.to) == Some(member));
-        let received = Vec::from_iter(received.map(Movement::into_owned));
+        let received =
+            Vec::from_iter(received.map(|it| it.into_owned(request.operation.details())));
         let identified = received.first().filter(|it| it.payment_id.is_some());
         Self {
             place,

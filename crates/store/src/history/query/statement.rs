@@ -83,7 +83,7 @@ impl Statement {
                 if place < query.from {
                     self.opening = balance;
                 } else {
-                    let movement = movement.into_owned();
+                    let movement = movement.into_owned(None);
                     self.entries.push(StatementEntry { place, time, movement, balance });
                 }
             }
