@@ -153,7 +153,9 @@ pub fn turned_away(retry: Retry) -> Problem {
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
         // An observer hears of its promotion only after the voters, so it can refuse nothing for good.
         Retry::Observer => (ProblemCode::NotVoter, RETRY_AFTER),
-        Retry::SinceUnreached | Retry::UnlistedCurrency => (ProblemCode::Invalid, Duration::ZERO),
+        Retry::SinceUnreached | Retry::UnlistedCurrency | Retry::DetailsNotInRules => {
+            (ProblemCode::Invalid, Duration::ZERO)
+        }
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
         Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),

@@ -239,7 +239,7 @@ pub fn unpack_answers(run: &pb::AnswerRun) -> Result<Vec<Answer>, Invalid> {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{HoldId, Outcome, Refusal};
+    use kestrel_types::{DETAILS_BYTES_MAX, Details, HoldId, Outcome, Refusal};
 
     use super::*;
 
@@ -324,6 +324,36 @@ mod tests {
         assert!(
             unpack(&pack(&many[1..]).unwrap()).is_ok() && unpack(&pack(&many).unwrap()).is_err()
         );
+    }
+
+    #[test]
+    fn details_survive_in_both_forms_up_to_the_bound_of_a_batch() {
+        let details = |length| Details::new(vec![length as u8; length]).unwrap();
+        let lengths = [DETAILS_BYTES_MAX, 0, 1, 0];
+        let mixed = numbered(
+            with_ids().into_iter().zip(lengths).map(|(it, n)| it.with_details(details(n))),
+        );
+        assert_eq!(unpack(&pack(&mixed).unwrap()).unwrap(), mixed);
+        let damages: [fn(&mut pb::Columns); 5] = [
+            |it| it.details_lengths.push(1),
+            |it| it.details_lengths[1] = 2,
+            |it| it.details_lengths[0] = 1,
+            |it| it.details_lengths = vec![DETAILS_BYTES_MAX as u32 + 1, 0],
+            |it| it.kinds[0] = TRANSFER,
+        ];
+        for (nth, damage) in damages.into_iter().enumerate() {
+            let mut columns = pack(&mixed).unwrap();
+            damage(&mut columns);
+            assert!(unpack(&columns).is_err(), "damage {nth}");
+        }
+        assert!(!fits(&with_ids()[1].clone().with_details(details(1))));
+
+        let mut full = vec![mixed[0].clone(); BATCH_DETAILS_BYTES_MAX / DETAILS_BYTES_MAX];
+        for expected in [Ok(full.clone()), Err(BATCH_DETAILS)] {
+            assert_eq!(unpack(&pack(&full).unwrap()), expected);
+            assert_eq!(crate::requests(full.iter().map(Into::into).collect()), expected);
+            full.push(mixed[2].clone());
+        }
     }
 
     #[test]

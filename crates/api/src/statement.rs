@@ -41,6 +41,7 @@ impl StatementEnd {
 pub struct StatementCsv<W: Write> {
     writer: csv::Writer<W>,
     currency: String,
+    with_details: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -55,29 +56,32 @@ struct Row<'a> {
     balance: i64,
     currency: &'a str,
     reference: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    details: Option<String>,
 }
 
 impl<W: Write> StatementCsv<W> {
-    /// Writes the columns' names and the opening balance.
-    pub fn open(out: W, currency: String, balance: i64) -> io::Result<Self> {
-        Self::open_at(out, currency, balance, None)
-    }
-
-    /// Likewise, and names the first `height` of a statement whose older history is past retention.
+    /// Writes the columns' names and the opening balance. It names the first `height` of a statement whose older
+    /// history is past retention. Only `with_details` is there a column for those.
     pub fn open_at(
         out: W,
         currency: String,
         balance: i64,
         height: Option<u64>,
+        with_details: bool,
     ) -> io::Result<Self> {
-        let mut statement = Self { writer: csv::Writer::from_writer(out), currency };
+        let mut statement = Self { writer: csv::Writer::from_writer(out), currency, with_details };
         statement.write(Row { kind: "opening", height, balance, ..Row::default() })?;
         Ok(statement)
     }
 
     /// Goes on with a statement whose first rows were written elsewhere.
-    pub fn resume(out: W, currency: String) -> Self {
-        Self { writer: csv::WriterBuilder::new().has_headers(false).from_writer(out), currency }
+    pub fn resume(out: W, currency: String, with_details: bool) -> Self {
+        Self {
+            writer: csv::WriterBuilder::new().has_headers(false).from_writer(out),
+            currency,
+            with_details,
+        }
     }
 
     /// Writes one change.
@@ -92,6 +96,10 @@ impl<W: Write> StatementCsv<W> {
             change: Some(entry.change),
             balance: entry.balance,
             reference: inert_cell(&entry.reference),
+            details: match entry.details_unknown() {
+                true => Some("unknown".into()),
+                false => entry.details.as_ref().map(hex::encode),
+            },
             ..Row::default()
         })
     }
@@ -113,7 +121,8 @@ impl<W: Write> StatementCsv<W> {
     }
 
     fn write(&mut self, row: Row<'_>) -> io::Result<()> {
-        Ok(self.writer.serialize(Row { currency: &self.currency, ..row })?)
+        let details = self.with_details.then(|| row.details.unwrap_or_default());
+        Ok(self.writer.serialize(Row { currency: &self.currency, details, ..row })?)
     }
 }
 
@@ -136,7 +145,7 @@ mod tests {
             reference: "=1+1,\"x\"".into(),
             ..Default::default()
         };
-        let mut csv = StatementCsv::open(Vec::new(), "EUR".into(), 10).unwrap();
+        let mut csv = StatementCsv::open_at(Vec::new(), "EUR".into(), 10, None, false).unwrap();
         csv.entry(&entry).unwrap();
         let expected = r#"kind,height,index,leg,time,counterparty,change,balance,currency,reference
 opening,,,,,,,10,EUR,

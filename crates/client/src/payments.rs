@@ -101,6 +101,19 @@ impl Client {
         self.attempt_since(since, attempt).await
     }
 
+    /// Whether the ledger would give `operation` the decision of `first`, and not call it a conflict. A payment from
+    /// before there were details may be repeated with some.
+    pub async fn is_repeat_of(
+        &self,
+        operation: &Operation,
+        first: &Recorded,
+    ) -> Result<bool, Error> {
+        if !operation.only_adds_details_to(&first.operation) {
+            return Ok(operation.repeats(&first.operation));
+        }
+        Ok(!self.header(Some(first.decision.place.height)).await?.0.rules.has_details())
+    }
+
     async fn own_payment(
         &self,
         id: PaymentId,

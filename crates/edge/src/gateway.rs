@@ -165,12 +165,16 @@ impl Gateway {
         submission.since = named.and_then(|since| self.obvious_height(since));
         let unresolved = named.filter(|_| submission.since.is_none());
         let openings = UnlistedOpenings::of(member, &submission);
-        if unresolved.is_none() && openings.is_none() {
+        let has_early_details = submission.has_details && !self.has_rules_for_details();
+        if unresolved.is_none() && openings.is_none() && !has_early_details {
             return self.replica().submit(submission);
         }
         let gateway = self.clone();
         let mut check = Box::pin(async move {
             let checked = async {
+                if has_early_details {
+                    gateway.ensure_rules_for_details().await?;
+                }
                 if let Some(since) = unresolved {
                     submission.since = gateway.height_of(member, since).await?;
                 }
@@ -188,6 +192,17 @@ impl Gateway {
         if (&mut check).now_or_never().is_none() {
             tokio::spawn(check);
         }
+    }
+
+    fn has_rules_for_details(&self) -> bool {
+        self.replica().status().borrow().final_header.next_rules.has_details()
+    }
+
+    /// The refusal is final, so it rests on a linearizable read.
+    async fn ensure_rules_for_details(&self) -> Result<(), Retry> {
+        self.read(Freshness::Linearizable).await?;
+        let rules = self.inspect(|state, _| state.header().next_rules).await?;
+        if rules.has_details() { Ok(()) } else { Err(Retry::DetailsNotInRules) }
     }
 
     pub(crate) fn landmarks(&self) -> &Landmarks {

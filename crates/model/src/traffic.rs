@@ -13,7 +13,7 @@ use kestrel_types::{
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use crate::{return_traffic, signed_traffic::SignedTraffic};
+use crate::{detail_traffic, return_traffic, signed_traffic::SignedTraffic};
 
 /// Members at genesis, the operator among them. Account `n` belongs to member `n % MEMBERS`.
 pub(crate) const MEMBERS: u64 = 4;
@@ -163,6 +163,8 @@ impl Traffic {
         let days = (self.shape.others_share > 0.0).then_some(days);
         let models =
             days.is_some().then(|| crate::day_traffic::batch_of_models(height, self.now, MEMBERS));
+        let detailed = detail_traffic::batch(self.now ^ height.0 << 32, Timestamp(time))
+            .filter(|_| days.is_some());
         let batches: Vec<_> = days
             .into_iter()
             .chain((0..batches).map(|_| self.batch()))
@@ -170,6 +172,7 @@ impl Traffic {
             .chain(queries)
             .chain(signed)
             .chain(models)
+            .chain(detailed)
             .collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Identified, Operation,
+    Identified, Operation, RulesVersion,
     merkle::{Domain, Node},
     payment_id::decode_detailed,
     signed::tagged,
@@ -136,6 +136,14 @@ impl Detailed {
     }
 }
 
+impl RulesVersion {
+    /// Whether a payment can have details.
+    #[inline]
+    pub fn has_details(self) -> bool {
+        self >= Self::V4
+    }
+}
+
 impl Operation {
     /// This operation with these details in place of any that it had. It keeps its payment id and its currency.
     #[must_use]
@@ -177,6 +185,12 @@ impl Operation {
             Self::Detailed(it) => &it.operation,
             other => other,
         }
+    }
+
+    /// Whether it would [repeat](Self::repeats) `first`, but that only it has details. It then counts as a repeat if
+    /// the rules that recorded `first` [had no details](RulesVersion::has_details).
+    pub fn only_adds_details_to(&self, first: &Self) -> bool {
+        self.details().is_some() && self.clone().with_details(None).repeats(first)
     }
 
     #[inline]

@@ -86,7 +86,7 @@ fn common(bytes: &mut &[u8], rules: RulesVersion) -> Option<Gist> {
         let _id_and_date = bytes.split_off(..size_of::<PaymentId>() + size_of::<u32>())?;
         variant = take_byte(bytes)?;
     }
-    if variant == DETAILED_VARIANT && rules >= RulesVersion::V4 {
+    if variant == DETAILED_VARIANT && rules.has_details() {
         let length = codec::take_number(bytes)?.try_into().ok()?;
         bytes.split_off(..length).filter(|_| (1..=DETAILS_BYTES_MAX).contains(&length))?;
         variant = take_byte(bytes)?;

@@ -1,14 +1,20 @@
 //! An account's statement from the archive, which has no index: every block of the period is read.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Entry, Period};
 use kestrel_store::history::Movement;
 use kestrel_types::{
-    AccountId, Balance, Currency, Effect, Executed, Height, Outcome, Place, Timestamp,
+    AccountId, Balance, Currency, Details, Effect, EventKind, Executed, Height, MemberId,
+    OFFER_LIFETIME_MS_MAX, Outcome, PaymentId, Place, Timestamp,
 };
 
 use super::Reader;
 use crate::{progress, storage::finality_of};
+
+/// The details of each open offer from or to the account, by its payer and id.
+type Offers = HashMap<(MemberId, PaymentId), Option<Details>>;
 
 /// The whole statement of a period that has ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,17 +54,22 @@ impl Reader {
         };
         let last = to_height.max(start).max(self.first);
         let (mut opening, mut entries) = (None, Vec::new());
-        let span = self.span(vec![start], from_height.min(start.next())..=last)?;
+        let mut offers = period.with_details.then(Offers::new);
+        let first =
+            if period.with_details { self.first_open_offer(from_height)? } else { from_height };
+        let span = self.span(vec![start], first.min(start.next())..=last)?;
         let bar = progress("verifying", last.next().above(span.manifest.first));
         let verified = span.walk(start, &bar, |blocks| {
             for block in blocks.iter().map(|it| &*it.executed) {
+                offers.iter_mut().for_each(|it| add_offers(it, block, account));
                 let found = block.openings.iter().find(|it| it.account == account);
                 if let Some(found) = found.filter(|_| block.header.height >= from_height) {
                     opening.get_or_insert(found.balance);
                     if block.header.height <= to_height {
-                        add_entries(&mut entries, block, account, found.balance);
+                        add_entries(&mut entries, block, account, found.balance, offers.as_ref());
                     }
                 }
+                offers.iter_mut().for_each(|it| remove_ended_offers(it, block));
             }
             Ok(())
         });
@@ -77,6 +88,16 @@ impl Reader {
             entries,
             closing_balance,
         })
+    }
+
+    /// The archive's first block that may have made an offer which is open at this height, barring a blackout.
+    fn first_open_offer(&self, height: Height) -> Result<Height> {
+        let time = self.proven_time(height.min(self.end.header.height).max(self.first))?;
+        // Elapsed time runs no faster than the date, and may run slower.
+        let earliest = time.0.saturating_sub(2 * 1000 * u64::from(OFFER_LIFETIME_MS_MAX));
+        let earliest = self.height_at(Timestamp(earliest))?.max(self.first);
+        let is_whole = self.archive.reach(earliest.previous())? >= height.previous();
+        Ok(if is_whole { earliest.min(height) } else { height })
     }
 
     /// The first and the last height that satisfy all of a period's bounds.
@@ -130,12 +151,31 @@ impl Reader {
     }
 }
 
-/// Adds what a block did to an account, whose balance before the block is given.
+fn add_offers(offers: &mut Offers, block: &Executed, account: AccountId) {
+    for (index, (_, request)) in (0..).zip(block.body.requests()) {
+        if let Some(event) = block.event(index).filter(|it| [it.from, it.to].contains(&account))
+            && let EventKind::Offered { id, .. } = event.kind
+        {
+            offers.insert((event.payer, id), request.operation.details().cloned());
+        }
+    }
+}
+
+fn remove_ended_offers(offers: &mut Offers, block: &Executed) {
+    for event in &block.events {
+        if let EventKind::OfferEnded(id, _) = event.kind {
+            offers.remove(&(event.payer, id));
+        }
+    }
+}
+
+/// Adds what a block did to an account, whose balance before the block is given. With `offers`, it adds details.
 fn add_entries(
     entries: &mut Vec<Entry>,
     block: &Executed,
     account: AccountId,
     mut balance: Balance,
+    offers: Option<&Offers>,
 ) {
     let (height, time) = (block.header.height, block.header.time);
     let requests = (0..).zip(block.body.requests()).zip(&block.effects);
@@ -158,6 +198,12 @@ fn add_entries(
             balance = Balance(balance.0.saturating_add(change));
             let (place, leg, change) = (Place { height, index }, leg.into(), Balance(change));
             let reference = reference.filter(|it| !it.is_empty()).map(String::from);
+            let details = match (offers, request.operation.answer()) {
+                (Some(offers), Some((payer, id, _))) if block.header.rules.has_details() => {
+                    offers.get(&(payer, id)).cloned()
+                }
+                _ => Some(offers.and(request.operation.details()).cloned()),
+            };
             entries.push(Entry {
                 place,
                 leg,
@@ -168,8 +214,8 @@ fn add_entries(
                 reference,
                 payment_id,
                 returns,
-                details: None,
-                details_unknown: false,
+                details_unknown: details.is_none(),
+                details: details.flatten(),
             });
         }
     }

@@ -22,6 +22,9 @@ pub(super) struct ReceiptArgs {
     /// The request's place, from its answer or a statement.
     #[arg(value_name = "HEIGHT:INDEX", value_parser = place)]
     place: Place,
+    /// Show the payment's details. Without this the receipt tells nothing of them.
+    #[arg(long)]
+    with_details: bool,
     #[command(flatten)]
     timeline: TimelineChoice,
     #[command(flatten)]
@@ -35,6 +38,7 @@ fn read(copies: &Copies, timeline: &TimelineChoice) -> Result<Reader> {
 
 pub(super) fn receipt(args: &ReceiptArgs) -> Result<ExitCode> {
     let receipt = read(&args.copies, &args.timeline)?.receipt(args.place)?;
+    let receipt = if args.with_details { receipt } else { receipt.without_details() };
     write_proof(&json::encode(&pb::Receipt::from(&receipt)))
 }
 
@@ -54,6 +58,9 @@ pub(super) struct StatementArgs {
     /// The end, excluded.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Timestamp>,
+    /// Add each payment's details, in hex.
+    #[arg(long)]
+    with_details: bool,
     #[command(flatten)]
     timeline: TimelineChoice,
     #[command(flatten)]
@@ -61,8 +68,16 @@ pub(super) struct StatementArgs {
 }
 
 pub(super) fn statement(args: &StatementArgs, json: bool) -> Result<ExitCode> {
-    let StatementArgs { from_height, to_height, since: from_time, until: to_time, .. } = *args;
-    let period = Period { from_height, to_height, from_time, to_time, ..Period::default() };
+    let StatementArgs {
+        from_height,
+        to_height,
+        since: from_time,
+        until: to_time,
+        with_details,
+        ..
+    } = *args;
+    let period =
+        Period { from_height, to_height, from_time, to_time, with_details, ..Period::default() };
     let statement = read(&args.copies, &args.timeline)?.statement(args.account, period)?;
     let currency = statement.currency.to_string();
     if json {
@@ -79,7 +94,13 @@ pub(super) fn statement(args: &StatementArgs, json: bool) -> Result<ExitCode> {
         return show(true, &whole, "");
     }
     note(format_args!("This covers blocks {} to {}.", statement.from_height, statement.to_height));
-    let mut csv = StatementCsv::open(io::stdout(), currency, statement.opening_balance.0)?;
+    let mut csv = StatementCsv::open_at(
+        io::stdout(),
+        currency,
+        statement.opening_balance.0,
+        None,
+        with_details,
+    )?;
     statement.entries.iter().try_for_each(|entry| csv.entry(&entry.into()))?;
     csv.close(statement.closing_balance.0)?;
     Ok(ExitCode::SUCCESS)

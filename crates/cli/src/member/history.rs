@@ -86,7 +86,8 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
         note(truncation(first));
     }
     let first = page.truncated_before.map(|height| height.0);
-    let mut csv = StatementCsv::open_at(io::stdout(), currency, opening.0, first)?;
+    let mut csv =
+        StatementCsv::open_at(io::stdout(), currency, opening.0, first, period.with_details)?;
     loop {
         page.entries.iter().try_for_each(|entry| csv.entry(&entry.into()))?;
         if page.next.is_none() {

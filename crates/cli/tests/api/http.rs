@@ -32,6 +32,36 @@ async fn a_transfer_settles_once_however_often_it_is_posted() {
 }
 
 #[tokio::test]
+async fn details_are_hex_and_those_that_cannot_be_kept_are_refused() {
+    let cluster = launch(1).await;
+    let [payer, payee] = [1, 2].map(|member| Caller::new(&cluster, 0, member));
+    let longest = "ab".repeat(2048);
+    let payment = |details: &str| json!({ "client": "1", "seq": "1", "from": "10", "to": "20", "amount": "25", "reference": "", "details": details });
+    let batch = |requests| json!({ "client": "1", "requests": requests });
+    let release = json!([{ "seq": "1", "release": { "id": "1" }, "details": "ab" }]);
+    for (path, body, complaint) in [
+        ("/v1/transfers", payment(&format!("{longest}ab")), "at most 2048 bytes"),
+        ("/v1/transfers", payment("Anna"), "hex"),
+        ("/v1/batches", batch(release), "only a transfer, an offer or a return"),
+    ] {
+        let problem = payer.post(path, body).await.json();
+        assert_eq!(problem["code"], "invalid");
+        assert!(problem["detail"].as_str().unwrap().contains(complaint), "{problem}");
+    }
+    let answer = payer.post("/v1/transfers", payment(&longest)).await.ok();
+    assert_eq!(answer["verdict"], "settled");
+    assert_eq!(payer.post("/v1/transfers", payment("")).await.status, 409);
+    assert_eq!(payer.get("/v1/clients/1/requests/1").await.ok()["request"]["details"], longest);
+
+    let statement = payee.get("/v1/accounts/20/statement?with_details=true").await.ok();
+    assert_eq!(statement["entries"][0]["details"], longest);
+    let csv = payee.get("/v1/accounts/20/statement.csv?with_details=true").await;
+    let rows = Vec::from_iter(csv.text.lines());
+    let ends = Vec::from_iter(rows.iter().map(|row| row.split(',').nth(10).unwrap()));
+    assert_eq!(ends, ["details", "", &longest, ""]);
+}
+
+#[tokio::test]
 async fn without_a_majority_a_read_is_retryable_and_the_status_still_answers() {
     let cluster = launch(3).await;
     let [operator, member] = [0, 1].map(|member| Caller::new(&cluster, 0, member));

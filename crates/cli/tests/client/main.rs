@@ -2,6 +2,7 @@
 
 mod answers;
 mod commands;
+mod details;
 mod endings;
 mod events;
 mod failover;

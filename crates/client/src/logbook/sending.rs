@@ -347,7 +347,7 @@ impl Book {
                 if found.operation.payment_id() == operation.payment_id()
                     || self.is_old_payment(*seq, &found).await? =>
             {
-                let is_same = operation.without_id() == found.operation.without_id();
+                let is_same = self.client.is_repeat_of(operation.without_id(), &found).await?;
                 is_same.then_some(found.decision).ok_or(Error::Conflict)
             }
             // A retirement hides the checksums, which would show a copy's payment after a recovery.

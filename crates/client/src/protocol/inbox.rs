@@ -8,7 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::{BATCH_REQUESTS_MAX, Height, Outcome, Place, Request, TimelineId};
+use kestrel_types::{
+    BATCH_DETAILS_BYTES_MAX, BATCH_REQUESTS_MAX, Height, Outcome, Place, Request, TimelineId,
+};
 
 use crate::error::Error;
 use crate::since::SinceFields;
@@ -116,6 +118,22 @@ impl Draft {
             .collect()
     }
 
+    /// The bytes of its requests' details.
+    pub(crate) fn details_bytes(&self) -> usize {
+        self.requests.iter().map(|it| it.operation.details_bytes()).sum()
+    }
+
+    /// Takes out the requests that have details.
+    pub(crate) fn take_detailed(&mut self) -> Self {
+        let all =
+            std::mem::take(&mut self.requests).into_iter().zip(std::mem::take(&mut self.tags));
+        let (detailed, plain): (Vec<_>, Vec<_>) =
+            all.partition(|(it, _)| it.operation.details().is_some());
+        (self.requests, self.tags) = plain.into_iter().unzip();
+        let (requests, tags) = detailed.into_iter().unzip();
+        Self { sink: self.sink.clone(), requests, tags, ..*self }
+    }
+
     /// What the application is told when the present attempt ends with `error`.
     pub(crate) fn ending(&self, error: Error) -> Error {
         if self.is_repeat { error.of_repeat() } else { error }
@@ -132,7 +150,8 @@ impl Draft {
 /// Unsent drafts, oldest first.
 pub(crate) struct Inbox {
     draft_open_for: Duration,
-    drafts: VecDeque<Draft>,
+    /// Each with the bytes of its details.
+    drafts: VecDeque<(Draft, usize)>,
     requests: usize,
     /// The driver lingers, and will look when it has done, so it need not be told of a request.
     pub(crate) watched: bool,
@@ -163,15 +182,18 @@ impl Inbox {
     pub(crate) fn push(&mut self, now: Instant, sink: &Sink, origin: Origin, one: (Request, u64)) {
         let (request, tag) = one;
         self.requests += 1;
+        let details_bytes = request.operation.details_bytes();
         let newest = (self.drafts.iter_mut().rev().take(DRAFTS_SEARCHED))
-            .find(|draft| draft.origin == origin && Arc::ptr_eq(&draft.sink, sink));
+            .find(|(draft, _)| draft.origin == origin && Arc::ptr_eq(&draft.sink, sink));
         match newest {
-            Some(draft)
+            Some((draft, held_bytes))
                 if draft.tags.len() < BATCH_REQUESTS_MAX
+                    && *held_bytes + details_bytes <= BATCH_DETAILS_BYTES_MAX
                     && (draft.begun..draft.begun + self.draft_open_for).contains(&now) =>
             {
                 draft.requests.push(request);
                 draft.tags.push(tag);
+                *held_bytes += details_bytes;
             }
             _ => {
                 // Only for the first, or many clients' drafts could each take a full one's room.
@@ -179,26 +201,27 @@ impl Inbox {
                 let (mut requests, mut tags) = (Vec::with_capacity(room), Vec::with_capacity(room));
                 requests.push(request);
                 tags.push(tag);
-                self.drafts.push_back(Draft {
+                let draft = Draft {
                     sink: sink.clone(),
                     origin,
                     begun: now,
                     requests,
                     tags,
                     is_repeat: false,
-                });
+                };
+                self.drafts.push_back((draft, details_bytes));
             }
         }
     }
 
     /// When the oldest draft was begun.
     pub(crate) fn oldest(&self) -> Option<Instant> {
-        self.drafts.front().map(|draft| draft.begun)
+        self.drafts.front().map(|(draft, _)| draft.begun)
     }
 
     /// Takes the oldest draft, if it is `wanted`.
     pub(crate) fn pop_if(&mut self, wanted: impl FnOnce(&Draft) -> bool) -> Option<Draft> {
-        let draft = self.drafts.pop_front_if(|draft| wanted(draft))?;
+        let (draft, _) = self.drafts.pop_front_if(|(draft, _)| wanted(draft))?;
         self.requests -= draft.tags.len();
         self.usual_requests = draft.tags.len();
         Some(draft)

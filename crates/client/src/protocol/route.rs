@@ -146,6 +146,7 @@ impl Route {
         replica.announced(now, Duration::from_millis(response.keep_alive_ms.into()));
         replica.credit = (response.credit as usize).max(1);
         if response.pong.is_some() {
+            replica.takes_details = Some(response.takes_details);
             replica.ponged(now);
         }
         if !response.replies.is_empty() {

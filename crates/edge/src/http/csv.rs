@@ -36,7 +36,9 @@ pub(super) const DESCRIPTION: &str = "An account's entries over a whole period, 
     A reference comes from another bank, \
     so it is disarmed. A control character is written as `\\u001b`, and a backslash is doubled. \
     Where a spreadsheet could begin a cell (at the start, or after `,`, `;` or `|`), any of `=`, \
-    `+`, `-`, `@` and `'` gets a `'` in front. The JSON form holds the exact reference.";
+    `+`, `-`, `@` and `'` gets a `'` in front. The JSON form holds the exact reference. \
+    `with_details` adds a last column, `details`, which is hex, or `unknown` for an accepted offer that \
+    is itself past retention.";
 
 pub(super) async fn statement(
     State(service): State<Arc<Service>>,
@@ -51,7 +53,13 @@ pub(super) async fn statement(
     let page = service.get_statement(&key, request.clone()).await?;
     service.ensure_checkable(input::token(&uri))?;
     let (currency, opening) = (page.currency.clone(), page.opening_balance);
-    let csv = StatementCsv::open_at(Vec::new(), currency, opening, page.truncated_before);
+    let csv = StatementCsv::open_at(
+        Vec::new(),
+        currency,
+        opening,
+        page.truncated_before,
+        request.with_details(),
+    );
     let csv = csv.expect("writing to memory cannot fail");
     let content_type = [(CONTENT_TYPE, MEDIA_TYPE)];
     if is_paged || page.next.is_none() {
@@ -96,7 +104,8 @@ impl Download {
         if page.interim() {
             self.end = StatementEnd::Interim;
         }
-        let csv = StatementCsv::resume(Vec::new(), page.currency.clone());
+        let csv =
+            StatementCsv::resume(Vec::new(), page.currency.clone(), self.request.with_details());
         Ok(Some((rows(csv, &page, page.next.is_none().then_some(self.end)), self)))
     }
 }

@@ -33,7 +33,7 @@ const FAILURES: &[(&str, bool, &str)] = &[
     (
         "422",
         false,
-        "`invalid`: a text is over 64 bytes in UTF-8, or a height has not been reached.",
+        "`invalid`: a text is over 64 bytes in UTF-8, a height has not been reached, or details need newer rules.",
     ),
     ("429", false, "`overloaded`: send the same again after the wait."),
     ("503", false, "This replica cannot answer now: send the same again, here or to another."),

@@ -205,7 +205,12 @@ impl Service {
             let query = StatementQuery { account: account.id, from, through, limit, known };
             // No one balance would be right for both ends of such a period.
             let is_inverted = from > Place { height: through.next(), index: 0 };
-            (!is_inverted).then(|| Ok((from.height, history.statement(&query)?))).transpose()
+            let page = if bounds.with_details() {
+                History::statement_with_details
+            } else {
+                History::statement
+            };
+            (!is_inverted).then(|| Ok((from.height, page(history, &query)?))).transpose()
         };
         let inverted = Invalid("the period begins after its end, or after the newest block");
         let (first, mut page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
@@ -298,7 +303,7 @@ fn period(
 }
 
 fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEntry {
-    let StatementEntry { place, time, movement, balance } = entry;
+    let StatementEntry { place, time, movement, balance, details_unknown } = entry;
     let (counterparty, change) = if movement.to == account {
         (movement.from, 0i64.saturating_add_unsigned(movement.amount.0))
     } else {
@@ -319,7 +324,7 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
         payment_id: movement.payment_id.map(|id| id.to_string()),
         returns: movement.returns.map(Into::into),
         details: movement.details.map(Into::into),
-        details_unknown: None,
+        details_unknown: details_unknown.then_some(true),
     }
 }
 

@@ -219,18 +219,22 @@ fn settlements(height: Height) -> [Block; 2] {
     ]
 }
 
-/// Returns of a payment of 1: one that fits, one too many, one of no payment, and one with no evidence.
+/// Transfers that state a currency or have details. Then returns of a payment of 1: one that fits, one too many, one of no payment, and one with no evidence.
 fn returns(transfer: Transfer) -> Batch {
     let of = ReturnOf { payment_id: PaymentId([1; 16]), reason: "AC04".parse().unwrap() };
     let sent =
         Operation::from(Return { transfer: transfer.clone(), payer: MemberId::OPERATOR, of });
     let stated = ["EUR", "USD"]
         .map(|it| Operation::Transfer(transfer.clone()).in_currency(it.parse().unwrap()));
+    let detailed = [1, DETAILS_BYTES_MAX].map(|length| {
+        Operation::Transfer(transfer.clone()).with_details(Details::new(vec![7; length]).unwrap())
+    });
     let operations = (20..24).map(|nth| sent.clone().with_id(PaymentId([nth; 16])));
-    let mut batch = operators_batch(100, stated.into_iter().chain(operations).collect());
+    let mut batch =
+        operators_batch(100, stated.into_iter().chain(detailed).chain(operations).collect());
     let original = Evidence::Found(Original { amount: Amount(1), date: Timestamp(0) });
     batch.annex.originals =
-        [(2, original), (3, original), (4, Evidence::Absent(PaymentStage::Ended))].into();
+        [(4, original), (5, original), (6, Evidence::Absent(PaymentStage::Ended))].into();
     batch
 }
 

@@ -4,6 +4,7 @@ mod against_model;
 mod balances;
 mod checkpoints;
 mod days;
+mod details;
 mod epochs;
 mod genesis;
 mod limits;

@@ -227,16 +227,20 @@ fn look_up<D: Disk>(
             Err(why) => Err(why),
         };
     }
-    let compare = |first: &Attempt| match request.operation.repeats(&first.operation) {
-        true => Answer::Final(first.outcome, first.place),
-        false => Answer::Conflict,
+    let compare = |first: &Attempt| {
+        let (sent, recorded) = (&request.operation, &first.operation);
+        (first.outcome, first.place, sent.repeats(recorded), sent.only_adds_details_to(recorded))
     };
-    if let Some(first) = finder.find_first_use(client.member, &request.operation)? {
-        return Ok(compare(&first));
-    }
-    let first = request.number().map_or(Ok(None), |seq| finder.find(client, seq))?;
-    Ok(first
-        .map_or(if effect == Effect::Retired { Answer::Retired } else { Answer::TooOld }, compare))
+    let by_id = finder.find_first_use(client.member, &request.operation)?.map(|it| compare(&it));
+    let first = match (by_id, request.number()) {
+        (None, Some(seq)) => finder.find(client, seq)?.map(compare),
+        _ => by_id,
+    };
+    let Some((outcome, place, is_same, adds_details)) = first else {
+        return Ok(if effect == Effect::Retired { Answer::Retired } else { Answer::TooOld });
+    };
+    let is_repeat = is_same || adds_details && !finder.rules_at(place.height)?.has_details();
+    Ok(if is_repeat { Answer::Final(outcome, place) } else { Answer::Conflict })
 }
 
 impl Pending {

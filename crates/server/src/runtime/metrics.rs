@@ -171,7 +171,7 @@ impl Metrics {
             Retry::Stalled => "stalled",
             Retry::SinceUnreached => "since_unreached",
             Retry::UnlistedCurrency => "unlisted_currency",
-            Retry::NotInRules => "not_in_rules",
+            Retry::NotInRules | Retry::DetailsNotInRules => "not_in_rules",
             Retry::HistoryMissing => "history_missing",
             Retry::DateInDoubt => "date_in_doubt",
             Retry::Abandoned => "abandoned",

@@ -98,6 +98,8 @@ pub(crate) struct Replica {
     pub(super) is_reported_down: bool,
     /// How many transfers it last said may be unanswered there.
     pub(crate) credit: usize,
+    /// Whether it can read details, once a pong on this connection has told.
+    pub(crate) takes_details: Option<bool>,
     /// The longest silence that it last announced.
     keep_alive: Duration,
     keep_alive_at_failure: Duration,
@@ -129,6 +131,7 @@ impl Replica {
             latency: Duration::ZERO,
             is_reported_down: false,
             credit: 1,
+            takes_details: None,
             keep_alive: KEEP_ALIVE,
             keep_alive_at_failure: KEEP_ALIVE,
             second_look_at: None,
@@ -211,7 +214,7 @@ impl Replica {
 
     /// The stream is open and authenticated. It is usable once it answers the ping that follows.
     pub(crate) fn opened(&mut self, now: Instant) {
-        self.connection = Connection::Open;
+        (self.connection, self.takes_details) = (Connection::Open, None);
         self.trouble.get_or_insert(Trouble::Connecting);
         self.ping(now);
     }

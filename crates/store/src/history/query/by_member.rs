@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use hashbrown::HashSet;
-use kestrel_types::{Details, Executed, Height, LedgerEvent, MemberId, Timestamp, codec};
+use kestrel_types::{
+    Details, Executed, Height, LedgerEvent, MemberId, Operation, Timestamp, codec,
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
@@ -63,7 +65,7 @@ pub(in crate::history) struct FeedBlock {
 
 impl FeedBlock {
     pub(super) fn new(decoded: &Decoded, scope: Scope) -> Self {
-        let Executed { header, events: all_events, .. } = &*decoded.block.executed;
+        let Executed { header, body, events: all_events, .. } = &*decoded.block.executed;
         let (mut entries, mut events) = (Ungrouped::default(), Ungrouped::default());
         if !scope.entries.is_empty() {
             let accounts = decoded.accounts_of(|owner| scope.entries.has(owner));
@@ -78,7 +80,11 @@ impl FeedBlock {
             decoded.each_party(|account| accounts.get(&account).copied(), note);
         }
         if let Members::All = scope.events {
-            events.bytes.reserve(EVENT_BYTES * all_events.len());
+            let offers =
+                body.requests().map(|(_, it)| &it.operation).take_while(|_| !all_events.is_empty());
+            let offers = offers.filter(|it| matches!(it.inner(), Operation::Offer { .. }));
+            let details_bytes: usize = offers.map(Operation::details_bytes).sum();
+            events.bytes.reserve(EVENT_BYTES * all_events.len() + details_bytes);
             events.listed.reserve(2 * all_events.len());
         }
         for event in all_events {

@@ -4,7 +4,7 @@ use std::mem;
 
 use hashbrown::{HashMap, HashSet};
 use kestrel_types::{
-    AccountId, ClientId, Height, MemberId, OfferEnd, Original, PaymentId, Place, Seq,
+    AccountId, ClientId, Height, MemberId, OfferEnd, Original, PaymentId, Place, RulesVersion, Seq,
 };
 
 use super::visit::Visit;
@@ -98,6 +98,13 @@ impl<D: Disk> Finder<'_, D> {
         let found = self.attempts.get(client, seq);
         let needed = found.map_or(Height(1), |attempt| attempt.place.height);
         self.visit.shared.catalog.read().require_retained(needed).map(|()| found)
+    }
+
+    /// The rules that executed the block at this height.
+    pub fn rules_at(&mut self, height: Height) -> Result<RulesVersion, Unavailable> {
+        let executed = &self.visit.decoded(height)?.block.executed;
+        self.scanned_bytes += executed.block.bytes.len();
+        Ok(executed.header.rules)
     }
 
     /// Starts with the newest segment, which is where nearly every retry ends.

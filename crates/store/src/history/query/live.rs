@@ -25,6 +25,8 @@ const BLOCKS_MAX: usize = 1 << 14;
 /// Blocks that wait to enter the window are dropped beyond about so many requests.
 const ARRIVED_REQUESTS_MAX: usize = 1 << 19;
 const REQUESTS_PER_BLOCK_MIN: usize = 256;
+/// So many bytes of long requests take as much memory as one short request.
+const REQUEST_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(in crate::history) struct Live {
@@ -62,7 +64,8 @@ pub struct FeedNews {
 }
 
 fn weight(executed: &Executed) -> usize {
-    (executed.effects.len().max(executed.events.len())).max(REQUESTS_PER_BLOCK_MIN)
+    let requests = executed.effects.len().max(executed.block.bytes.len() / REQUEST_BYTES);
+    requests.max(executed.events.len()).max(REQUESTS_PER_BLOCK_MIN)
 }
 
 impl Window {

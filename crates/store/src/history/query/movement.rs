@@ -19,7 +19,7 @@ pub struct Movement<Text = Box<str>> {
     pub payment_id: Option<PaymentId>,
     /// The payment that it gives back, if it is a return.
     pub returns: Option<ReturnOf>,
-    /// The details of its request. Only an owned movement has them, and an acceptance has none.
+    /// The payment's details, in a feed's transfer or return, or in a statement that asks for them.
     pub details: Option<Details>,
 }
 
@@ -83,9 +83,9 @@ impl<'a> Movement<&'a str> {
         }))
     }
 
-    pub(in crate::history) fn into_owned(self, details: Option<&Details>) -> Movement {
+    pub(in crate::history) fn into_owned(self, details: Option<Details>) -> Movement {
         let Self { leg, from, to, amount, reference, payment_id, returns, .. } = self;
-        let (reference, details) = (reference.map(Box::from), details.cloned());
+        let reference = reference.map(Box::from);
         Movement { leg, from, to, amount, reference, payment_id, returns, details }
     }
 }

@@ -87,7 +87,7 @@ impl FeedEntry {
         let Recorded { place, client, request, outcome, .. } = *recorded;
         let received = recorded.movements().filter(|one| decoded.owner(one.to) == Some(member));
         let received =
-            Vec::from_iter(received.map(|it| it.into_owned(request.operation.details())));
+            Vec::from_iter(received.map(|it| it.into_owned(request.operation.details().cloned())));
         let identified = received.first().filter(|it| it.payment_id.is_some());
         Self {
             place,

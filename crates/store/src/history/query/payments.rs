@@ -4,7 +4,7 @@
 use std::{borrow::Cow, mem, ops::RangeInclusive};
 
 use kestrel_types::{
-    EventKind, Height, MemberId, OfferEnd, Operation, PaymentId, Place, RulesVersion,
+    Details, EventKind, Height, MemberId, OfferEnd, Operation, PaymentId, Place, RulesVersion,
 };
 use memchr::memmem;
 use rangemap::RangeInclusiveSet;
@@ -156,6 +156,27 @@ impl<D: Disk> Finder<'_, D> {
             self.offer_ends = ends;
         }
         self.unless_expired(self.offer_ends.get(&name).copied())
+    }
+
+    /// The details of the offer that was accepted at this height. `None` means that the offer is past retention.
+    pub(super) fn find_offer_details(
+        &mut self,
+        payer: MemberId,
+        id: PaymentId,
+        accepted_at: Height,
+    ) -> Result<Option<Option<Details>>, Unavailable> {
+        let mut found = None;
+        self.search_payment(payer, id, |decoded| {
+            let executed = &decoded.block.executed;
+            let offer = executed.events.iter().find(|it| {
+                it.payer == payer
+                    && matches!(it.kind, EventKind::Offered { id: it, .. } if it == id)
+            });
+            let offer = offer.filter(|_| executed.header.height <= accepted_at);
+            found = offer.map(|it| decoded.details_of(it).cloned());
+            found.is_some()
+        })?;
+        Ok(found)
     }
 
     /// What a search has found. If that is nothing, it fails unless every block that can have an id is retained.

@@ -1,13 +1,20 @@
 //! An account's statement. Each block records the balances that it found, so a page starts
 //! anywhere without adding up what came before.
 
-use kestrel_types::{AccountId, Balance, Height, Place, Timestamp};
+use kestrel_types::{AccountId, Balance, Details, Height, Place, Timestamp};
 
-use super::cache::Decoded;
+use super::{
+    cache::{Decoded, Recorded},
+    find::Finder,
+};
 use crate::{
     Disk,
     history::{HistoryReader, Movement, Unavailable, index::mentions::Key},
 };
+
+/// A page ends once it holds this many bytes of details, or once the search for them has read this many.
+const PAGE_DETAILS_BYTES: usize = 256 << 10;
+const PAGE_SEARCH_BYTES: usize = 32 << 20;
 
 /// Asks for one page of a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +43,8 @@ pub struct StatementEntry {
     pub movement: Movement,
     /// The balance after it.
     pub balance: Balance,
+    /// Whether its details were asked for, and are in an offer that is past retention.
+    pub details_unknown: bool,
 }
 
 /// One page of a statement. It may be short, even empty, without being the last.
@@ -56,13 +65,46 @@ fn opening(decoded: &Decoded, account: AccountId) -> Option<Balance> {
     openings.iter().find(|opening| opening.account == account).map(|opening| opening.balance)
 }
 
+/// Finds the details of one page's entries.
+struct DetailsSearch<'a, D: Disk> {
+    finder: Finder<'a, D>,
+    found_bytes: usize,
+}
+
+impl<D: Disk> DetailsSearch<'_, D> {
+    fn is_spent(&self) -> bool {
+        self.found_bytes >= PAGE_DETAILS_BYTES || self.finder.cost() >= PAGE_SEARCH_BYTES
+    }
+
+    /// The details of what a request has paid. `None` if they are unknown.
+    fn find(
+        &mut self,
+        decoded: &Decoded,
+        paid: &Recorded<'_>,
+    ) -> Result<Option<Option<Details>>, Unavailable> {
+        let found = match paid.request.operation.answer() {
+            Some((payer, id, _)) if decoded.block.executed.header.rules.has_details() => {
+                self.finder.find_offer_details(payer, id, paid.place.height)?
+            }
+            _ => Some(paid.request.operation.details().cloned()),
+        };
+        self.found_bytes += found.iter().flatten().map(|it| it.len()).sum::<usize>();
+        Ok(found)
+    }
+}
+
 impl Statement {
     fn starting_at(balance: Balance) -> Self {
         Self { opening: balance, closing: balance, ..Self::default() }
     }
 
     /// Goes through a block, until the page is full.
-    fn add(&mut self, decoded: &Decoded, query: &StatementQuery) {
+    fn add<D: Disk>(
+        &mut self,
+        decoded: &Decoded,
+        query: &StatementQuery,
+        search: &mut Option<DetailsSearch<'_, D>>,
+    ) -> Result<(), Unavailable> {
         let time = decoded.block.executed.header.time;
         for request in decoded.recorded() {
             let place = request.place;
@@ -75,25 +117,49 @@ impl Statement {
                     continue;
                 };
                 let is_new_request = self.entries.last().is_some_and(|last| last.place != place);
-                if is_new_request && self.entries.len() >= query.limit {
+                let is_spent = search.as_ref().is_some_and(DetailsSearch::is_spent);
+                if is_new_request && (self.entries.len() >= query.limit || is_spent) {
                     self.next = Some(place);
-                    return;
+                    return Ok(());
                 }
                 self.closing = balance;
                 if place < query.from {
                     self.opening = balance;
                 } else {
-                    let movement = movement.into_owned(None);
-                    self.entries.push(StatementEntry { place, time, movement, balance });
+                    let details =
+                        search.as_mut().map_or(Ok(Some(None)), |it| it.find(decoded, &request))?;
+                    let details_unknown = details.is_none();
+                    let movement = movement.into_owned(details.flatten());
+                    self.entries.push(StatementEntry {
+                        place,
+                        time,
+                        movement,
+                        balance,
+                        details_unknown,
+                    });
                 }
             }
         }
+        Ok(())
     }
 }
 
 impl<D: Disk> HistoryReader<D> {
     /// One page of an account's statement.
     pub fn statement(&self, query: &StatementQuery) -> Result<Statement, Unavailable> {
+        self.statement_page(query, None)
+    }
+
+    /// Likewise with each payment's details. For an accepted offer that takes a search.
+    pub fn statement_with_details(&self, query: &StatementQuery) -> Result<Statement, Unavailable> {
+        self.statement_page(query, Some(DetailsSearch { finder: self.finder(), found_bytes: 0 }))
+    }
+
+    fn statement_page(
+        &self,
+        query: &StatementQuery,
+        mut search: Option<DetailsSearch<'_, D>>,
+    ) -> Result<Statement, Unavailable> {
         let (key, (known_height, known_balance)) = (Key::Account(query.account), query.known);
         let (from, through) = (query.from.height.max(Height(1)), query.through.min(known_height));
         let (mut page, mut is_spent) = (None, false);
@@ -104,7 +170,7 @@ impl<D: Disk> HistoryReader<D> {
             if is_spent {
                 page.next = Some(Place { height: decoded.block.executed.header.height, index: 0 });
             } else {
-                page.add(&decoded, query);
+                page.add(&decoded, query, &mut search)?;
             }
             if page.next.is_some() {
                 break;
