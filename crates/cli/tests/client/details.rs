@@ -6,7 +6,13 @@ use kestrel_client::{Client, Error, Freshness, PaymentSearch, Period};
 use kestrel_lab::cluster::{Cluster, Spec, eventually};
 use kestrel_types::{Outcome::Settled, *};
 
-use crate::{BANK, FUNDS, PAYER, events::events, pay, spec};
+use crate::{
+    BANK, FUNDS, PAYER,
+    events::events,
+    pay,
+    payment_ids::{fill_the_table, launch_forgetful},
+    spec,
+};
 
 const PAYEE: MemberId = MemberId(2);
 const NOW: Freshness = Freshness::Linearizable;
@@ -115,8 +121,7 @@ async fn details_reach_the_two_parties_and_the_operator_and_nobody_else() {
 
 #[tokio::test]
 async fn other_details_are_a_conflict_by_id_by_number_in_one_block_and_past_the_table() {
-    let spec = Spec { rules: Some(RulesVersion::TRIAL), ..spec(1) };
-    let cluster = Cluster::launch(spec.set("execution.trial_rules=true")).await.unwrap();
+    let cluster = launch_forgetful(1).await;
     let bank = cluster.client(BANK).unwrap();
     let attempts = || {
         let all =
@@ -132,12 +137,11 @@ async fn other_details_are_a_conflict_by_id_by_number_in_one_block_and_past_the_
         assert_eq!(answers[2..], [const { Err(Error::Conflict) }; 3]);
     }
     _ = bank.pay(id("bare"), pay(5)).await.unwrap();
-    // The trial rules' table holds 1,024 ids.
-    try_join_all((0..2100).map(|nth| bank.pay(id(nth), pay(2)))).await.unwrap();
+    fill_the_table(&bank).await;
     assert_eq!(attempts().await, first);
     let added = bank.pay(id("bare"), pay(5).with_details(details("a", 1))).await;
     assert_eq!(added, Err(Error::Conflict));
-    assert_eq!(bank.balance(PAYER, NOW).await.unwrap().balance.0, FUNDS - 3 * 5 - 2100 * 2);
+    assert_eq!(bank.balance(PAYER, NOW).await.unwrap().balance.0, FUNDS - 3 * 5);
 }
 
 #[tokio::test]

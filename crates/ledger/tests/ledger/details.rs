@@ -116,7 +116,7 @@ fn a_receipt_verifies_with_its_own_details_or_with_none() {
 fn no_other_receipt_helps_to_guess_the_details_that_one_hides() {
     let executed = execute(RulesVersion::V4, signed(&details(b"Anna")));
     let (hidden, other) = (receipt(&executed, 4).without_details(), receipt(&executed, 5));
-    let plain = receipt(&execute(RulesVersion::V4, signed(&None)), 4);
+    let plain = receipt(&execute(RulesVersion::V4, signed(&None)), 5);
     let stamp = |it: &Receipt| it.authorisation.as_ref().unwrap().stamp;
     for known in [other, plain] {
         let guess = showing(known, details(b"Anna")).without_details();
