@@ -49,3 +49,20 @@ so every bound that counts transfers still holds.
 ## An accepted offer in a statement
 
 Its details are in the offer's block. Repeating them with the acceptance, as the reference is, would put them into the state and twice into the history. A statement looks the offer up by its id instead, and only when asked.
+
+## A flood of details
+
+In virtual time, one member with no limits sent 40,000 payments of 2 KiB a second, on links of 1 Gbit/s. The figures are the other members' p99 at the worst site.
+
+| Load | p99 |
+|---|---|
+| No flood; or 60,000 payments a second with 300 bytes each | 121 ms |
+| 9,000 a second, which the default rate allows for ever | 120 to 124 ms |
+| The flood, with `tuning.link_mbit` set | 135 to 157 ms |
+| The flood, without it | 280 to 403 ms |
+| That, with details counted per 32 bytes in flow control | the same |
+| That, with batches of 64 KiB | 291 to 412 ms |
+| No details, but a flood of long references on unconfigured links of 600 Mbit/s | 137 to 446 ms |
+
+The first guess was that details were counted too lightly, and the second that their batches were too large. Both were wrong. A gateway paces what it forwards only if its link's rate is known, and references show the same on a thinner link.
+Details only make it cheap to reach: no flood before them could fill 1 Gbit/s. That is why they count against `transfers_per_second` too. The burst of that limit still allows such a flood for some seconds, so the case stays as an expected failure.

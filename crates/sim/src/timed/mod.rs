@@ -60,6 +60,8 @@ pub struct Setup {
     pub members: u64,
     /// The length of the reference in each transfer that they or a script send.
     pub reference_bytes: usize,
+    /// Likewise of its details.
+    pub details_bytes: usize,
     /// Draws their traffic.
     pub seed: u64,
     /// Draws when each replica starts and when the script begins, and so how their timers fall
@@ -80,6 +82,7 @@ impl Default for Setup {
             cores: u32::from(u8::MAX),
             members: 0,
             reference_bytes: 0,
+            details_bytes: 0,
             seed: 0,
             start_seed: None,
         }
@@ -338,7 +341,9 @@ impl Cluster {
     fn payment(&self) -> Operation {
         let (bytes, nth) = (self.setup.reference_bytes, self.calls.len() + self.payments.len());
         let reference = (bytes > 0).then(|| format!("{nth:0bytes$}").into());
-        Operation::Transfer(Transfer { reference, ..transfer() })
+        let details = nth.to_le_bytes().into_iter().cycle().take(self.setup.details_bytes);
+        let details = kestrel_types::Details::new(Vec::from_iter(details)).expect("they fit");
+        Operation::Transfer(Transfer { reference, ..transfer() }).with_details(details)
     }
 
     fn call(&mut self, site: usize, member: u64, requests: u64) -> usize {

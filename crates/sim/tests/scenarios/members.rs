@@ -230,6 +230,42 @@ fn a_link_whose_speed_is_not_configured_is_found_to_be_the_bottleneck() {
     assert_within(beside_a_flood_on_narrow_links(false, 4000 * MS), 0..=250);
 }
 
+/// The flood is more than the links can spread. All of it is answered in the end.
+fn beside_a_flood_of_the_longest_details(is_configured: bool) -> Duration {
+    const LINK: u64 = 1_000_000_000 / 8;
+    let tuning =
+        Tuning { link_bytes_per_second: is_configured.then_some(LINK), ..Tuning::default() };
+    let mut cluster = warm(Setup { tuning, details_bytes: 2048, ..large() }, 1000);
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(LINK));
+    let load = |cluster: &mut Cluster| {
+        cluster.offer(1000);
+        cluster.offer_from(FLOODER, 40_000);
+    };
+    let others = p99_under(&mut cluster, 1000 * MS, load, |it| it.member != FLOODER);
+    cluster.run(10_000 * MS, |_| {});
+    assert_eq!((cluster.unanswered(), cluster.failovers()), (0, 0));
+    others
+}
+
+#[test]
+fn a_flood_of_details_does_not_fill_a_link_whose_speed_is_configured() {
+    assert_within(beside_a_flood_of_the_longest_details(true), 0..=250);
+}
+
+/// An open bug, which `docs/known-issues.md` lists.
+#[test]
+#[should_panic(expected = "is outside 0..=250 ms")]
+fn a_flood_of_details_does_not_fill_a_link_whose_speed_is_not_configured() {
+    assert_within(beside_a_flood_of_the_longest_details(false), 0..=250);
+}
+
+#[test]
+fn links_of_a_gigabit_carry_the_peak_with_300_bytes_of_details_each() {
+    let mut cluster = warm(Setup { details_bytes: 300, ..large() }, 60_000);
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(1_000_000_000 / 8));
+    assert_within(p99_under(&mut cluster, 1000 * MS, |it| it.offer(60_000), |_| true), 115..=130);
+}
+
 /// A transfer takes 8 bytes here, so these disks hold the cluster to 250,000 and 500,000 a second.
 #[test]
 fn a_flood_does_not_fill_the_disks_of_a_majority() {
