@@ -2,14 +2,15 @@
 //!
 //! Nothing on that machine shows the pause. A batch from another gateway brings its own date, and a leader that the
 //! others have replaced makes no block final. That leaves the batches of the leader's own gateway, while too few
-//! others are up and in touch to elect a successor. Each of those waits until a majority has answered a heartbeat that
-//! was sent after its arrival. A peer that ran during the pause tells of it in that answer.
+//! others are up and in touch to elect a successor. Each of those waits until a majority has answered a question
+//! for the date, or a heartbeat, that was sent after its arrival. A peer that ran during the pause tells of it in that answer.
 //!
-//! Between distant sites that wait would raise the worst site's latency, so a busy gateway's batches skip it there.
+//! Between distant sites that wait would raise the worst site's latency too far. So there a busy gateway's batch goes on
+//! as soon as one peer has told the date.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use kestrel_types::ReplicaSet;
+use kestrel_types::{ReplicaId, ReplicaSet};
 
 use crate::{context::Context, message::Standing};
 
@@ -19,20 +20,6 @@ const NEAR_ROUND_TRIP_MAX: Duration = Duration::from_millis(10);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A gateway is busy while its batches follow each other within this time.
 const BUSY_GAP_MAX: Duration = Duration::from_millis(100);
-
-/// Whether a batch of the leader's own gateway must wait, if the previous one came at that time.
-pub(super) fn must_wait(previous: Duration, cx: &Context<'_>) -> bool {
-    is_indispensable(cx) && (cx.now > previous + BUSY_GAP_MAX || are_peers_near(cx))
-}
-
-/// Whether a batch would spend most of its wait on the heartbeats' timers, so that these should be brought forward.
-pub(crate) fn hurries_heartbeats(cx: &Context<'_>) -> bool {
-    is_indispensable(cx) && are_peers_near(cx)
-}
-
-fn are_peers_near(cx: &Context<'_>) -> bool {
-    cx.peers.live(cx.now).all(|(id, _)| cx.peers.round_trip(id) <= Some(NEAR_ROUND_TRIP_MAX))
-}
 
 /// Whether the other voters make no majority without this one.
 fn is_indispensable(cx: &Context<'_>) -> bool {
@@ -59,13 +46,41 @@ fn others_up(cx: &Context<'_>) -> ReplicaSet {
     cx.peers.others().filter(is_up).collect()
 }
 
-/// The latest arrival at which a batch of the leader's own gateway may now be ordered.
-pub(super) fn cleared_until(cx: &Context<'_>) -> Option<Duration> {
-    if !is_indispensable(cx) {
-        return Some(cx.now);
+/// For how long a busy gateway's batch waits for the date, given the round trips to the peers of a bare majority's leader.
+pub(crate) fn wait_for_date(round_trips: impl Iterator<Item = Duration> + Clone) -> Duration {
+    let farthest = round_trips.clone().max().filter(|it| *it <= NEAR_ROUND_TRIP_MAX);
+    farthest.or(round_trips.min()).unwrap_or_default()
+}
+
+/// A batch's wait for the date.
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    pub(super) since: Duration,
+    needs_majority: bool,
+}
+
+impl Wait {
+    /// The wait of a batch that arrives now, if it must wait. The gateway's previous one came at that time.
+    pub(super) fn new(previous: Duration, cx: &Context<'_>) -> Option<Self> {
+        let is_near = |(id, _)| cx.peers.round_trip(id) <= Some(NEAR_ROUND_TRIP_MAX);
+        is_indispensable(cx).then(|| Self {
+            since: cx.now,
+            needs_majority: cx.now > previous + BUSY_GAP_MAX || cx.peers.live(cx.now).all(is_near),
+        })
     }
-    let theirs = cx.peers.live(cx.now).filter_map(|(_, it)| it.answers);
-    let mut answers = Vec::from_iter(theirs.chain([cx.now]));
-    answers.sort_unstable();
-    answers.into_iter().nth_back(cx.quorum() - 1)
+
+    /// `answered` has the latest question for the date that each peer has answered.
+    pub(super) fn is_over(
+        self,
+        answered: &BTreeMap<ReplicaId, Duration>,
+        cx: &Context<'_>,
+    ) -> bool {
+        let is_late = |at: Option<Duration>| at >= Some(self.since);
+        let has_told = |id| is_late(answered.get(&id).copied());
+        let witnesses =
+            cx.peers.live(cx.now).filter(|(id, it)| has_told(*id) || is_late(it.answers));
+        !self.needs_majority && cx.peers.others().any(has_told)
+            || witnesses.count() + 1 >= cx.quorum()
+            || !is_indispensable(cx)
+    }
 }

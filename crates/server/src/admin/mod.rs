@@ -234,6 +234,7 @@ impl Admin {
             forgers: dispatcher.metrics.forgeries.gateways(),
             only_key,
             is_closed_provisionally,
+            is_in_doubt: status.is_in_doubt,
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,
@@ -396,6 +397,11 @@ async fn vouch(State(admin): State<Arc<Admin>>, headers: HeaderMap) -> (StatusCo
         return (StatusCode::UNAUTHORIZED, "run `kestrel vouch` on the replica's own machine");
     }
     let status = admin.status();
+    if status.is_in_doubt {
+        tracing::warn!("the operator vouches that this replica's machine was not restored");
+        admin.dispatcher.tell_replica(Event::Vouch);
+        return (StatusCode::SERVICE_UNAVAILABLE, "it is restarting: see `kestrel status`");
+    }
     if status.standing != Standing::Recovering {
         return (StatusCode::OK, "it is trusted already");
     }
