@@ -128,6 +128,26 @@ impl Client {
         Ok(self.feed(self.first_cursor(true).await?))
     }
 
+    /// One page of the requests that the member sent under a client `number`, from `cursor` through the block `last`,
+    /// and where the next page starts. It waits for no news.
+    pub async fn sent_under(
+        &self,
+        number: u64,
+        cursor: Cursor,
+        last: Height,
+    ) -> Result<(Vec<FeedEntry>, Cursor), Error> {
+        let request = pb::FeedRequest {
+            cursor: Some(cursor.into()),
+            to_height: Some(last.0),
+            only_client: Some(number),
+            ..Default::default()
+        };
+        let page = self.call(request, |to, it| async { ledger(to).read_feed(it).await }).await?;
+        let (FeedPage { mut entries, .. }, next) = decode(page)?;
+        entries.retain(|it| it.sent.as_ref().is_some_and(|it| it.client == number));
+        Ok((entries, next))
+    }
+
     /// Only a replica can make a cursor that names its timeline.
     async fn first_cursor(&self, from_earliest: bool) -> Result<Cursor, Error> {
         let request = pb::FeedRequest { from_earliest: Some(from_earliest), ..Default::default() };

@@ -72,7 +72,19 @@ impl Client {
         id: PaymentId,
         operation: Operation,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<S> {
-        let origin = Origin { since: since.into().into(), ..Origin::named(0, timeline, 0) };
+        self.pay_from(0, timeline, since, id, operation)
+    }
+
+    /// As [`pay_in`](Self::pay_in), under a client `number` that the member's feed then shows.
+    pub fn pay_from<S: Into<ReadToken>>(
+        &self,
+        number: u64,
+        timeline: TimelineId,
+        since: S,
+        id: PaymentId,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<S> {
+        let origin = Origin { since: since.into().into(), ..Origin::named(number, timeline, 0) };
         self.submit_from(origin, Seq(0), operation.with_id(id))
     }
 

@@ -41,6 +41,7 @@ pub(crate) struct Feed {
     /// Unset until the reader first waits.
     subscription: Option<Subscription>,
     only_events: bool,
+    only_client: Option<u64>,
     takes_columns: bool,
     pass: Pass,
 }
@@ -81,6 +82,7 @@ impl Service {
             subscription: None,
             takes_columns: request.takes_event_columns(),
             only_events: request.only_events(),
+            only_client: request.only_client,
             pass,
         })
     }
@@ -155,10 +157,17 @@ impl Feed {
     }
 
     async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
-        let Self { member, next: from, only_events, takes_columns, .. } = *self;
+        let Self { member, next: from, only_events, only_client, takes_columns, .. } = *self;
         let (service, reader) = (&self.service, self.key.identity.member);
         let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
-        let convert = move |page| convert(page, through, takes_columns);
+        let convert = move |mut page: history::Feed| {
+            if let Some(client) = only_client {
+                page.entries
+                    .retain(|it| it.sent.as_ref().is_some_and(|it| it.client.number == client));
+                page.events.clear();
+            }
+            convert(page, through, takes_columns)
+        };
         let read = move |history: &History| history.feed_page(query).map(convert);
         let page;
         (page, self.next) = match service.gateway.history().live_page(query, through) {
