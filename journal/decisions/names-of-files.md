@@ -31,7 +31,7 @@ The ids and digests are unchanged. What is missing is a claim: 0.2.0 made none, 
 | One of those ids or claims exists | old |
 | It is dated before the last block of rules 2, or is CSV from before the last block of rules 3 once rules 4 are active | old |
 | It is CSV with an id that was paid before the member's claim of its upgrade | old |
-| It is CSV with texts for ids, and the member sent one of those rows' amounts between its date and that claim, on a ledger that retains older rules | old |
+| An [unclaimed payment](#commands-that-were-not-upgraded) is linked to it | old |
 
 The date is found by bisecting the headers, which takes one read on a ledger that never had older rules. Messages are not dated against rules 4, since 0.3.0 left claims of them, and a local `CreDtTm` would make every message of 14 hours old.
 
@@ -55,7 +55,7 @@ A [review](../reviews/files-and-settlements.md) broke the guess by form a third 
 | **Read the member's feed from the file's date to that claim, for a row's amount** | A file is old only if it could have been paid. One with no date is asked for it. A file that is made after the claim reads nothing |
 | Compare the payee too | A newer directory or a corrected IBAN would hide the row |
 
-The reading stops after 100,000 entries, and the file then counts as old. A ledger that retains no older rules is exempt, or a member that had paid by program would have its first CSV refused there.
+On a ledger that retains no older rules the amount alone is not enough, or a member that had paid by program would have its first CSV refused there.
 
 ## Can a new identity be recognised?
 
@@ -70,6 +70,25 @@ The argument is that equal rows under a new name and new ids are the bytes of ne
 
 So it stands for a new name with new ids, and for a later date given bounded state.
 
-It does **not** cover a file that the command of 0.2.0 sends after rules 2 have ended, and whose ids then all change. A debit's id can be made again from the name, and 0.3.0 found most such files so.
-That search read up to 10,000 entries for every new file, and still missed a corrected IBAN. It was deleted by choice, and `file_of_an_unupgraded_sender_is_paid_again.py` shows the cost.
-The same holds for unnamed CSV that an earlier command sends after the member's claim of its upgrade, or on a ledger that retains only rules 4, if every sampled id is then respelt. It comes back under a new name with new ids.
+## Commands that were not upgraded
+
+That argument does not cover what an earlier command pays with no claim, on any rules: 0.2.0's files, 0.3.0's unnamed CSV, and the `TxId` beside a UETR. The search for those was at first deleted by choice, and listed as a limit.
+That was wrong, since 0.3.0 caught some of them and the ledger holds the evidence.
+
+The obstacle was that a payment did not show who sent it, so a search would also compare this release's files with each other. Rows now go under a client number of their own, which costs no byte and needs no rule. What remains under client 0 is *unclaimed*.
+
+| Option | Result |
+|---|---|
+| Have the ledger refuse the earlier commands | It cannot tell them from programs, and does nothing about what they have paid |
+| Count each claim's rows off in the feed | Runs overlap, and one that crashed would cover another command's payments |
+| Read the newest 10,000 entries, as 0.3.0 did | A busy account hides the payment |
+| Compare amounts alone | A bank that also pays by program would need `--late` for nearly every file |
+| Claim each span of the feed that was found clean | Undated CSV would be faster, but a member with programs has no clean span. It was not built |
+| **Read back to the file's earliest date. Make each id again from the name, and compare amount and reference** | Chosen. No spelling is guessed. Up to 128 transactions with ids and references use the index of references, so an instant message reads only seconds of the feed |
+
+Two existing cases broke the first version. A member on a line of 128 kbit/s could not read its own last file's 1,000 rows in time, so the gateway now sends only what went under client 0.
+And a new pain.001 with no reference was refused for an equal amount of that morning, so such a row counts only from its `CreDtTm`.
+
+What is left is a copy that nothing links to the payment: every id is new, and either all its dates are later than the payment, or its amount or reference differs too.
+With another `TxId` in the first message, or another name for it, the ledger would hold the same and the copy would be the next instalment. `redated_message_of_an_earlier_release_is_paid_again.py` shows it.
+One part of that is a cost and no impossibility: under its old name and later dates, a file of 0.2.0 whose every id has changed is sought before those dates only for a second, in which far more is read than the 10,000 entries of 0.3.0. Otherwise each new file would read the member's whole history.

@@ -113,6 +113,15 @@ impl Directory {
         self.ibans.get(&account)?.as_deref()
     }
 
+    /// All the IBANs of each account.
+    pub(crate) fn ibans(&self) -> HashMap<AccountId, Vec<String>> {
+        let mut ibans = HashMap::<_, Vec<_>>::new();
+        self.accounts
+            .iter()
+            .for_each(|(iban, it)| ibans.entry(*it).or_default().push(iban.clone()));
+        ibans
+    }
+
     /// The member that has a BIC, if the directory lists it.
     pub(crate) fn member(&self, bic: &str) -> Result<Option<MemberId>, String> {
         Ok(by_bic(&self.members, &checked_bic(bic)?))

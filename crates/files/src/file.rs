@@ -1,10 +1,13 @@
 //! What a file asks for, whatever its format.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::{BTreeMap, HashMap},
+    fmt::Display,
+};
 
 use jiff::Timestamp;
 use kestrel_sheet::SheetError;
-use kestrel_types::{Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
+use kestrel_types::{AccountId, Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
 
 use crate::ids::IdSource;
 
@@ -27,6 +30,10 @@ pub struct PaymentFile {
     pub lacks_total: bool,
     /// In the order of the file.
     pub items: Vec<Item>,
+    /// The earliest time that it states, as that of its making or of a payment.
+    pub(crate) earliest: Option<Timestamp>,
+    /// The IBANs that its directory lists for each account.
+    pub(crate) ibans: HashMap<AccountId, Vec<String>>,
 }
 
 /// One transaction of a file.
@@ -54,12 +61,22 @@ pub(crate) struct Origin {
     pub(crate) id_without_uetr: Option<PaymentId>,
     /// The member that the file names as the debtor's bank, if it does so by id.
     pub(crate) sender: Option<MemberId>,
+    /// The account that stands for the paying one in an id, if that is another.
+    pub(crate) payer_in_id: Option<AccountId>,
     /// Whether a settlement account stands for its payer.
     pub(crate) is_payer_pooled: bool,
     /// Likewise for its payee.
     pub(crate) is_payee_pooled: bool,
     /// Whether it returns a payment whose UETR and payer it does not name. Several banks may have used a `TxId`.
     pub(crate) is_original_vague: bool,
+}
+
+impl Origin {
+    /// The file's own name for the payee's account.
+    pub(crate) fn payee_name(&self) -> &str {
+        let written = self.written.split('\0').nth(1).unwrap_or_default();
+        written.rsplit_once('@').map_or(written, |(name, _)| name)
+    }
 }
 
 /// A date or a time that a file asks to be paid on.

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use kestrel_types::PaymentId;
+use kestrel_types::{AccountId, PaymentId};
 
 use crate::directory::Resolved;
 
@@ -44,8 +44,7 @@ impl IdMaker {
         to: &Resolved,
         reference: &str,
     ) -> (PaymentId, IdSource) {
-        let (payer, payee) = (from.account_in_id, &to.name);
-        self.next(&format!("payment\0{message_id}\0{payer}\0{payee}\0{reference}"))
+        self.next(&row_name(message_id, from.account_in_id, &to.name, reference))
     }
 
     /// Transactions that have the same name are counted off.
@@ -57,4 +56,9 @@ impl IdMaker {
         };
         (id, IdSource::Made)
     }
+}
+
+/// What the id of a payment that brings none is made from. `payee` is the file's own name for that.
+pub(crate) fn row_name(message_id: &str, payer: AccountId, payee: &str, reference: &str) -> String {
+    format!("payment\0{message_id}\0{payer}\0{payee}\0{reference}")
 }

@@ -123,8 +123,9 @@ impl Input {
         let terms =
             Terms { message_id, created, from, currency, count, total, offer_lifetime_ms, payer };
         let read = || anyhow::Ok(PaymentFile::read(&fs::read(&file)?, directory, &terms)?);
-        let read = read().with_context(|| file.display().to_string())?;
-        Ok(PaymentFile { due: read.due.filter(|_| !early), ..read })
+        let mut read = read().with_context(|| file.display().to_string())?;
+        read.due.take_if(|_| early);
+        Ok(read)
     }
 }
 

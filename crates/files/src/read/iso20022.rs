@@ -90,6 +90,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         message_id: &message_id,
         ids: IdMaker::default(),
         due: None,
+        first_due: None,
         shared_dates: dates(header).collect(),
     };
     let items = match kind {
@@ -113,7 +114,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     let versioned = message.node.tag_name().namespace().and_then(|it| it.rsplit(':').next());
     let format = versioned.filter(|it| it.starts_with(name)).unwrap_or(name).into();
     let created = header.find(&["CreDtTm"])?.map(|it| it.parse(earliest_time)).transpose()?;
-    let due = reader.due;
+    let Reader { due, first_due, .. } = reader;
     Ok(PaymentFile {
         format,
         message_id: Some(message_id.into()),
@@ -123,6 +124,8 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         is_late: false,
         items,
         lacks_total: false,
+        earliest: created.into_iter().chain(first_due).min(),
+        ibans: directory.ibans(),
     })
 }
 
@@ -173,6 +176,7 @@ struct Reader<'a> {
     message_id: &'a str,
     ids: IdMaker,
     due: Option<Due>,
+    first_due: Option<Timestamp>,
     /// The dates of the present group, and then those of the message.
     shared_dates: Vec<Element<'a>>,
 }
@@ -236,6 +240,7 @@ impl<'a> Reader<'a> {
             written,
             id_without_uetr: by_transaction_id(&names).map(|(id, _)| id).filter(|it| *it != id),
             sender: from.member,
+            payer_in_id: Some(from.account_in_id).filter(|it| *it != from.account),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             is_original_vague: false,
@@ -320,6 +325,7 @@ impl<'a> Reader<'a> {
                 requested.find(&["Dt"])?.or(requested.find(&["DtTm"])?).unwrap_or(requested);
             let (date, time) = value.parse(due_time)?;
             nearest.get_or_insert(date);
+            self.first_due = Some(self.first_due.map_or(time, |first| first.min(time)));
             if self.due.as_ref().is_none_or(|due| due.time < time) {
                 let written = format!("{} is {}", requested.name(), value.text());
                 self.due = Some(Due { time, line: requested.line(), written });

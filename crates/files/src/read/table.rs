@@ -51,6 +51,8 @@ pub(super) fn read(
         is_late: false,
         lacks_total: terms.total.is_none(),
         items,
+        earliest: terms.created,
+        ibans: directory.ibans(),
     })
 }
 
@@ -205,6 +207,7 @@ fn payment(
         origin: Origin {
             source,
             written: [&from.written, &to.written, reference].join("\0"),
+            payer_in_id: Some(from.account_in_id).filter(|it| *it != from.account),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             ..Origin::default()

@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use kestrel_client::{Client, Error};
-use kestrel_types::{Header, Height, ReadToken};
+use kestrel_types::{Height, ReadToken};
 
 use super::SendError;
 use crate::{FileError, PaymentFile};
@@ -55,7 +55,7 @@ pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<ReadTok
     Err(FileError::Whole(why).into())
 }
 
-async fn below_floor(client: &Client) -> Result<Height, Error> {
+pub(super) async fn below_floor(client: &Client) -> Result<Height, Error> {
     Ok(Height(client.feed_from_earliest().await?.cursor().height.0.saturating_sub(1)))
 }
 
@@ -74,9 +74,9 @@ fn ledger_time(time: Timestamp) -> kestrel_types::Timestamp {
 
 /// The date of a block, or of the newest.
 pub(super) async fn time_of(client: &Client, height: Option<Height>) -> Result<Timestamp, Error> {
-    Ok(time(&client.header(height).await?.0))
+    Ok(time(client.header(height).await?.0.time))
 }
 
-pub(super) fn time(header: &Header) -> Timestamp {
-    Timestamp::from_microsecond(header.time.0.cast_signed()).unwrap_or(Timestamp::MAX)
+pub(super) fn time(of_ledger: kestrel_types::Timestamp) -> Timestamp {
+    Timestamp::from_microsecond(of_ledger.0.cast_signed()).unwrap_or(Timestamp::MAX)
 }

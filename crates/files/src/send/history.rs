@@ -12,7 +12,7 @@ use kestrel_types::{Height, PaymentId};
 use super::Run;
 
 /// Up to so many ids are all searched for.
-const SEARCHED_MAX: usize = 128;
+pub(super) const SEARCHED_MAX: usize = 128;
 /// Of more, so many are searched for first.
 const SAMPLED_MAX: usize = 32;
 /// The feed is read for at most this long for each id that is sought, which is about half of what a search takes.

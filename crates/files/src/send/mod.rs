@@ -10,6 +10,7 @@ mod operation;
 mod recorded;
 mod status;
 mod submit;
+mod unclaimed;
 
 use std::collections::{HashMap, HashSet};
 

@@ -6,17 +6,14 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::Timestamp;
-use kestrel_api::Cursor;
-use kestrel_client::{Error, FeedEntry, Recorded};
-use kestrel_types::{Height, Operation, PaymentId, Place, RulesVersion};
+use kestrel_client::{Error, Recorded};
+use kestrel_types::{Height, Operation, PaymentId, RulesVersion};
 
-use super::{Run, SendError, age, claim};
-use crate::{FileError, ids::IdSource};
+use super::{Run, SendError, age, claim, unclaimed::Link};
+use crate::FileError;
 
 /// So many rows are sought. It is as many as release 0.3.0 claimed the ids of.
 const PROBES_MAX: usize = 32;
-/// If the member's feed has more entries than this between a file's date and its upgrade, the file counts as old.
-const ENTRIES_MAX: usize = 100_000;
 
 /// What the ledger shows of an unclaimed name.
 pub(super) enum Past {
@@ -46,9 +43,6 @@ impl Run<'_> {
             return Ok(Past::Unknown);
         }
         let (newest, _) = self.client.header(None).await?;
-        if file.is_csv() && self.may_have_had_no_name().await? {
-            return Ok(Past::Unknown);
-        }
         let is_old = match (newest.next_rules, file.is_csv()) {
             (RulesVersion::V1 | RulesVersion::V2, _) => true,
             (RulesVersion::V3, _) | (_, false) => {
@@ -56,6 +50,7 @@ impl Run<'_> {
             }
             (_, true) => self.predates(RulesVersion::V4, newest.height).await?,
         };
+        let is_old = is_old || self.may_have_been_unclaimed().await?;
         Ok(if is_old { Past::Unknown } else { Past::Unsent })
     }
 
@@ -86,66 +81,29 @@ impl Run<'_> {
         firsts.into_iter().map(PaymentId).enumerate().collect()
     }
 
-    /// Whether CSV with ids may have been sent without a name, before the member upgraded its command.
-    async fn may_have_had_no_name(&mut self) -> Result<bool, SendError> {
-        let items = &self.file.items;
-        if items.iter().all(|it| it.origin.source.is_made()) {
-            return Ok(false);
+    /// Whether a command that claimed no name may have paid any of the file.
+    async fn may_have_been_unclaimed(&mut self) -> Result<bool, SendError> {
+        let (items, mut upgraded) = (&self.file.items, None);
+        if self.file.is_csv() && !items.iter().all(|it| it.origin.source.is_made()) {
+            upgraded = match self.try_claim(claim::of_upgrade()).await {
+                // All that is retained is newer.
+                Err(Error::TooOld) => None,
+                place => place?,
+            };
         }
-        let upgraded = match self.try_claim(claim::of_upgrade()).await {
-            Ok(Some(place)) => place,
-            // All that is retained is newer.
-            Ok(None) | Err(Error::TooOld) => return Ok(false),
-            Err(error) => return Err(error.into()),
-        };
-        let found = self.find_many(self.ids_of(0..items.len()), false).await?;
-        if found.values().any(|it| it.decision.place < upgraded) {
-            return Ok(true);
-        }
-        // No spelling shows whether a spreadsheet has rewritten an id, but that leaves the amount as it was.
-        let (oldest, _) = self.client.header(Some(self.since.height().next())).await?;
-        let is_old = oldest.rules < RulesVersion::V4 && self.has_sent_an_amount(upgraded).await?;
-        // Without a date, that may be the only reason.
-        Ok(is_old && self.created().map(|_| true)?)
-    }
-
-    /// Whether the amount of a row with a text for its id may have been sent since the file's date, and before `end`.
-    async fn has_sent_an_amount(&self, end: Place) -> Result<bool, Error> {
-        let rows = self.file.items.iter().filter(|it| it.origin.source == IdSource::Column);
-        let amounts = HashSet::<_>::from_iter(rows.filter_map(|it| Some(it.action.money()?.0)));
-        if amounts.is_empty() {
-            return Ok(false);
-        }
-        let is_like_a_row = |FeedEntry { sent, place, .. }: &FeedEntry| {
-            let sent = sent.as_ref().map(|it| &it.request.operation).filter(|_| *place < end);
-            sent.filter(|it| it.payment_id().is_some())
-                .is_some_and(|it| it.transfers().iter().any(|it| amounts.contains(&it.amount)))
-        };
-        let height = self.first_block_since_created(end.height).await?;
-        // Only a cursor from a replica names its timeline.
-        let now = self.client.feed_from_now().await?.cursor();
-        let (mut feed, mut count) = (self.client.feed(Cursor { height, ..now }), 0);
-        while feed.cursor().height <= end.height && feed.cursor() < now {
-            let entries = Box::pin(feed.next_page()).await?.entries;
-            count += entries.len();
-            if count > ENTRIES_MAX || entries.iter().any(is_like_a_row) {
+        if let Some(place) = upgraded {
+            let found = self.find_many(self.ids_of(0..items.len()), false).await?;
+            if found.values().any(|it| it.decision.place < place) {
                 return Ok(true);
             }
+            let (oldest, _) = self.client.header(Some(self.since.height().next())).await?;
+            upgraded.take_if(|_| oldest.rules >= RulesVersion::V4);
         }
-        Ok(false)
-    }
-
-    /// The first retained block that is not dated before the file, or the one after `last`.
-    async fn first_block_since_created(&self, last: Height) -> Result<Height, Error> {
-        let (mut low, mut high) = (self.since.height().next().0, last.next().0);
-        while let Some(created) = self.file.created.filter(|_| low < high) {
-            let middle = low.midpoint(high);
-            match age::time_of(self.client, Some(Height(middle))).await? < created {
-                true => low = middle + 1,
-                false => high = middle,
-            }
-        }
-        Ok(Height(low))
+        Ok(match Box::pin(self.find_unclaimed(upgraded)).await? {
+            // Without a date, that may be the only reason.
+            Some(Link::Likeness) => self.created().map(|_| true)?,
+            link => link.is_some(),
+        })
     }
 
     /// Whether the file was made before the last retained block of older rules than these.
@@ -156,10 +114,10 @@ impl Run<'_> {
         while low < high {
             match self.client.header(Some(Height(next))).await {
                 Ok((header, _)) if header.rules >= rules => {
-                    let is_newer = self.file.created.is_some_and(|it| age::time(&header) < it);
+                    let is_newer = self.file.created.is_some_and(|it| age::time(header.time) < it);
                     high = if is_newer { low } else { next };
                 }
-                Ok((header, _)) if age::time(&header) >= self.created()? => return Ok(true),
+                Ok((header, _)) if age::time(header.time) >= self.created()? => return Ok(true),
                 // The floor has risen, and the file's `since` stops all that it sends unless it is newer.
                 Ok(_) | Err(Error::TooOld) => low = next + 1,
                 Err(error) => return Err(error.into()),
@@ -178,7 +136,7 @@ impl Run<'_> {
         };
         self.file.created.ok_or_else(|| {
             FileError::Whole(format!(
-                "the file has no date, so it may have been paid before the ledger was upgraded: {advice}"
+                "the file has no date, so an earlier release may have paid it: {advice}"
             ))
         })
     }

@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use kestrel_client::{Decision, Error, Freshness, Obstacle};
 use kestrel_types::{BATCH_REQUESTS_MAX, Operation, Seq};
 
-use super::{Run, age};
+use super::{Run, age, unclaimed::FILE_CLIENT};
 
 /// The most operations that await their answers. Each has the client's deadline from when it joins them.
 const IN_FLIGHT_MAX: usize = 32_768;
@@ -112,9 +112,9 @@ impl Run<'_> {
     fn submit_one(&self, operation: Operation) -> impl Future<Output = Answer> + use<> {
         let Self { client, timeline, since, .. } = *self;
         match operation {
-            Operation::Identified(payment) => {
-                client.pay_in(timeline, since, payment.id, payment.operation).left_future()
-            }
+            Operation::Identified(payment) => client
+                .pay_from(FILE_CLIENT, timeline, since, payment.id, payment.operation)
+                .left_future(),
             answer => client.submit_in(timeline, 0, Seq(0), answer).right_future(),
         }
     }

@@ -1,0 +1,254 @@
+//! Searches the member's history for a payment that an earlier command may have made of one of the file's rows.
+//!
+//! Those commands did not claim every name, and a member may keep one on some machine whatever the ledger's rules. They
+//! sent each row under client 0 with no number, and this release uses [`FILE_CLIENT`]. So an *unclaimed* payment can be
+//! told from those of the files that have their claims, which are never compared with each other.
+
+use std::{
+    collections::{HashMap, HashSet},
+    time::{Duration, Instant},
+};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
+use kestrel_api::Cursor;
+use kestrel_client::{Error, FeedEntry, Freshness, PaymentSearch};
+use kestrel_types::{AccountId, Amount, Height, Operation, Outcome, PaymentId, Place, Transfer};
+
+use super::{READS_MAX, Run, age, history::SEARCHED_MAX};
+use crate::{
+    Action,
+    ids::{self, IdSource},
+};
+
+/// The client number of every file's rows and claims. They have no sequence numbers, so it only marks them.
+pub(super) const FILE_CLIENT: u64 = (1 << 53) - 3;
+/// The feed is read backwards in spans that grow from this one.
+const FIRST_SPAN_BLOCKS: u64 = 256;
+/// A corrected copy may have later dates, so the feed before those is read for this long too.
+const FURTHER: Duration = Duration::from_secs(1);
+/// An id is made again with so many of the file's names for one account, and as many for one amount.
+const NAMES_MAX: usize = 32;
+
+/// How a payment is linked to the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Link {
+    /// Its id was made from the file's name.
+    Name,
+    /// It is like a row, under another id.
+    Likeness,
+}
+
+/// What a row keeps when it gets another id.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Gist<'a> {
+    Amount(Amount),
+    Payee(Amount, AccountId),
+    Reference(Amount, &'a str),
+    Return(Amount, PaymentId),
+}
+
+/// What to compare each unclaimed payment with.
+#[derive(Default)]
+struct Sought<'a> {
+    rows: HashMap<PaymentId, usize>,
+    /// Of the rows whose ids may have had any form.
+    gists: HashSet<Gist<'a>>,
+    /// Likewise, where only the message's own date tells a row from the next payment of that amount to that account.
+    vague_gists: HashSet<Gist<'a>>,
+    /// Of the rows whose ids can only have been made from a text.
+    named_gists: HashSet<Gist<'a>>,
+    /// The file's first names for its payees, by their accounts and by their amounts.
+    payees: HashMap<Gist<'a>, Vec<&'a str>>,
+    /// The accounts that stand for the paying ones in an id, where they differ.
+    payers: HashMap<AccountId, AccountId>,
+    /// Before this place, a row with a text for its id is recognised by its amount alone.
+    upgraded: Option<Place>,
+}
+
+impl Run<'_> {
+    /// How an unclaimed payment is linked to the file, if any is. `upgraded` is when the member first used this
+    /// release, if the ledger retains history of an earlier one.
+    pub(super) async fn find_unclaimed(
+        &self,
+        upgraded: Option<Place>,
+    ) -> Result<Option<Link>, Error> {
+        let (file, sought) = (self.file, Sought { upgraded, ..self.sought() });
+        let rows = || file.items.iter().zip(&self.operations);
+        let has_made_ids = rows().any(|(item, _)| item.origin.source.is_made());
+        if file.is_csv() && rows().all(|(item, _)| item.origin.source == IdSource::Unique) {
+            return Ok(None);
+        }
+        // An index finds the payments with a reference, so a busy bank's message need not read its whole day.
+        let is_indexed = !has_made_ids
+            && !file.is_csv()
+            && file.items.len() <= SEARCHED_MAX
+            && rows().all(|(_, operation)| search_for_like(operation).is_some());
+        if is_indexed && let Some(link) = self.search_index(&sought).await? {
+            return Ok(Some(link));
+        }
+        let from = if is_indexed { file.created } else { file.earliest };
+        let mut floor = self.since.height().next();
+        let further = if has_made_ids { FURTHER } else { Duration::ZERO };
+        loop {
+            match self.search_feed(&sought, from, further, floor).await {
+                // The floor has risen, and the file's `since` stops all that it sends unless it is newer.
+                Err(Error::TooOld) if floor < age::below_floor(self.client).await?.next() => {
+                    floor = age::below_floor(self.client).await?.next();
+                }
+                link => return link,
+            }
+        }
+    }
+
+    fn sought(&self) -> Sought<'_> {
+        let mut sought = Sought::default();
+        for (at, (item, operation)) in self.file.items.iter().zip(&self.operations).enumerate() {
+            let origin = &item.origin;
+            sought.rows.insert(item.id, at);
+            let has_transaction_id =
+                item.names.transaction.as_ref().is_some_and(|it| it != "NOTPROVIDED");
+            let is_vague = !has_transaction_id && matches!(gist(operation), Some(Gist::Payee(..)));
+            match (self.file.is_csv(), &origin.source) {
+                (false, _) if is_vague => sought.vague_gists.extend(gist(operation)),
+                (false, _) => sought.gists.extend(gist(operation)),
+                // Only its payee's name can have changed without a trace in the ledger.
+                (true, IdSource::Made) if origin.is_payee_pooled => {
+                    sought.named_gists.extend(gist(operation));
+                }
+                (true, IdSource::Column) => {
+                    sought.named_gists.extend(gist(operation));
+                    sought.named_gists.extend(operation.transfers().iter().flat_map(loose_gists));
+                }
+                (true, _) => {}
+            }
+            let Action::Pay { transfer, .. } = &item.action else { continue };
+            sought.payers.extend(origin.payer_in_id.map(|it| (transfer.from, it)));
+            for key in payee_keys(transfer) {
+                let (names, name) = (sought.payees.entry(key).or_default(), origin.payee_name());
+                if names.len() < NAMES_MAX && !names.contains(&name) {
+                    names.push(name);
+                }
+            }
+        }
+        sought
+    }
+
+    /// Looks up the references of the rows.
+    async fn search_index(&self, sought: &Sought<'_>) -> Result<Option<Link>, Error> {
+        let links =
+            stream::iter(self.operations.iter().filter_map(search_for_like)).map(async |search| {
+                let search = search.sent_by(self.client.identity().member);
+                let found =
+                    Box::pin(self.client.find_payments(&search, Freshness::Session)).await?;
+                Ok::<_, Error>(found.entries.iter().find_map(|it| self.link(sought, it)))
+            });
+        let links: Vec<_> = links.buffered(READS_MAX).try_collect().await?;
+        Ok(links.into_iter().flatten().next())
+    }
+
+    /// Reads the member's feed back to `from`, and then for the time `further`. It is retained from `floor` on.
+    async fn search_feed(
+        &self,
+        sought: &Sought<'_>,
+        from: Option<Timestamp>,
+        further: Duration,
+        floor: Height,
+    ) -> Result<Option<Link>, Error> {
+        let now = self.client.feed_from_now().await?.cursor();
+        let (mut end, mut span, mut stop) = (now.height, FIRST_SPAN_BLOCKS, None);
+        let has_time = |stop: Option<Instant>| stop.is_none_or(|it| Instant::now() < it);
+        while end > floor && has_time(stop) {
+            let start = Height(end.0.saturating_sub(span)).max(floor);
+            // Only a cursor from a replica names its timeline.
+            let mut cursor = Cursor { height: start, ..now };
+            while cursor.height < end && has_time(stop) {
+                let entries;
+                (entries, cursor) =
+                    Box::pin(self.client.sent_under(0, cursor, end.previous())).await?;
+                if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
+                    return Ok(Some(link));
+                }
+            }
+            if stop.is_none() && start > floor {
+                let is_before = Some(age::time_of(self.client, Some(start)).await?) < from;
+                stop = is_before.then(|| Instant::now() + further);
+            }
+            (end, span) = (start, 4 * span);
+        }
+        Ok(None)
+    }
+
+    fn link(&self, sought: &Sought<'_>, entry: &FeedEntry) -> Option<Link> {
+        let sent = entry.sent.as_ref().filter(|it| it.client == 0 && it.request.seq.0 == 0)?;
+        let operation = &sent.request.operation;
+        let id = operation.payment_id().filter(|_| operation.stated_currency().is_some())?;
+        let is_own = |at: &usize| {
+            let origin = &self.file.items[*at].origin;
+            // Behind a settlement account, a renumbered row may have taken the id of another customer's.
+            let is_pooled = origin.is_payer_pooled || origin.is_payee_pooled;
+            self.is_same(*at, operation) && !(is_pooled && origin.source == IdSource::Column)
+        };
+        let transfer = operation.transfers().first()?;
+        if sought.rows.get(&id).is_some_and(is_own) {
+            return None;
+        }
+        let is_named = id.0[6] >> 4 == 8;
+        if is_named && self.is_made_from_name(sought, id, transfer) {
+            return Some(Link::Name);
+        }
+        let is_before = self.file.earliest.is_some_and(|it| age::time(entry.time) < it);
+        if is_before || matches!(sent.outcome, Outcome::Refused(_)) {
+            return None;
+        }
+        let (own, [amount, payee]) = (gist(operation)?, loose_gists(transfer));
+        let amount = sought.upgraded.filter(|it| entry.place < *it).map(|_| amount);
+        let mut gists = [own, payee].into_iter().chain(amount);
+        let is_like = sought.gists.contains(&own)
+            || sought.vague_gists.contains(&own)
+                && self.file.created <= Some(age::time(entry.time))
+            || is_named && gists.any(|it| sought.named_gists.contains(&it));
+        is_like.then_some(Link::Likeness)
+    }
+
+    /// A payment shows all that such an id was made from, but for the file's own name for its payee.
+    fn is_made_from_name(&self, sought: &Sought<'_>, id: PaymentId, transfer: &Transfer) -> bool {
+        let (name, number) = (self.file.message_id.as_deref(), transfer.to.to_string());
+        let written = payee_keys(transfer).into_iter().filter_map(|it| sought.payees.get(&it));
+        let listed = self.file.ibans.get(&transfer.to).into_iter().flatten().map(String::as_str);
+        let payers = || [&transfer.from].into_iter().chain(sought.payers.get(&transfer.from));
+        // A structured reference is no part of an id.
+        let references = || [""].into_iter().chain(transfer.reference.as_deref());
+        written.flatten().copied().chain(listed).chain([&*number]).any(|payee| {
+            let made = |payer, it| ids::row_name(name.unwrap_or_default(), payer, payee, it);
+            payers()
+                .any(|payer| references().any(|it| PaymentId::from_name(&made(*payer, it)) == id))
+        })
+    }
+}
+
+fn gist(operation: &Operation) -> Option<Gist<'_>> {
+    let Transfer { to, amount, reference, .. } = operation.transfers().first()?;
+    Some(match (operation.as_return(), reference) {
+        (Some(returned), _) => Gist::Return(*amount, returned.of.payment_id),
+        (None, Some(reference)) => Gist::Reference(*amount, reference),
+        (None, None) => Gist::Payee(*amount, *to),
+    })
+}
+
+/// A spreadsheet that rewrites a row's id may rewrite its reference too.
+fn loose_gists(transfer: &Transfer) -> [Gist<'_>; 2] {
+    [Gist::Amount(transfer.amount), Gist::Payee(transfer.amount, transfer.to)]
+}
+
+fn payee_keys(transfer: &Transfer) -> [Gist<'_>; 2] {
+    [Gist::Amount(transfer.amount), Gist::Payee(Amount(0), transfer.to)]
+}
+
+/// A search that finds each payment with the gist of `operation`.
+fn search_for_like(operation: &Operation) -> Option<PaymentSearch> {
+    match gist(operation)? {
+        Gist::Reference(_, reference) => Some(PaymentSearch::by_reference(reference)),
+        _ => None,
+    }
+}
