@@ -139,9 +139,11 @@ impl Run<'_> {
         let links =
             stream::iter(self.operations.iter().filter_map(search_for_like)).map(async |search| {
                 let search = search.sent_by(self.client.identity().member);
-                let found =
-                    Box::pin(self.client.find_payments(&search, Freshness::Session)).await?;
-                Ok::<_, Error>(found.entries.iter().find_map(|it| self.link(sought, it)))
+                match Box::pin(self.client.find_payments(&search, Freshness::Session)).await {
+                    // The retained history has none.
+                    Err(Error::TooOld) => Ok(None),
+                    found => found.map(|it| it.entries.iter().find_map(|it| self.link(sought, it))),
+                }
             });
         let links: Vec<_> = links.buffered(READS_MAX).try_collect().await?;
         Ok(links.into_iter().flatten().next())
