@@ -7,7 +7,10 @@ use std::{
 
 use jiff::Timestamp;
 use kestrel_sheet::SheetError;
-use kestrel_types::{AccountId, Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
+use kestrel_types::{
+    AccountId, Amount, Currency, DETAILS_BYTES_MAX, MemberId, Operation, PaymentId, Reason,
+    ReturnOf, Transfer,
+};
 
 use crate::ids::IdSource;
 
@@ -47,6 +50,10 @@ pub struct Item {
     pub names: Names,
     /// What it asks for.
     pub action: Action,
+    /// What it tells its payee, which may be too long to send. It is empty if there is nothing.
+    pub details: Vec<u8>,
+    /// When its offer must end, if it is an instant payment that says when its payer's bank accepted it.
+    pub(crate) deadline: Option<Timestamp>,
     pub(crate) origin: Origin,
 }
 
@@ -153,6 +160,10 @@ pub struct Terms {
     pub total: Option<String>,
     /// How long the payees of a pacs.008 have to accept. With `None` they are paid unasked.
     pub offer_lifetime_ms: Option<u32>,
+    /// Whether that holds for an instant payment too, which otherwise lasts for seconds.
+    pub is_lifetime_chosen: bool,
+    /// Whether to send no row's details.
+    pub without_details: bool,
     /// The member whose payments a pacs.002 or a pacs.004 is about, where the file names none.
     pub payer: Option<MemberId>,
 }
@@ -203,6 +214,29 @@ impl Action {
 }
 
 impl Item {
+    /// Fails if its details are too long for a payment.
+    pub fn check_details(&self) -> Result<(), String> {
+        match self.details.len() {
+            0..=DETAILS_BYTES_MAX => Ok(()),
+            length => Err(format!(
+                "its parties, texts and other details take {length} bytes, and a payment holds {DETAILS_BYTES_MAX}. \
+                 Shorten them, or give --without-details to send the payees only the references"
+            )),
+        }
+    }
+
+    /// Its operation without details, if it is a payment. An offer lasts for at most so long.
+    pub(crate) fn payment(&self, lifetime_ms_max: u32) -> Option<Operation> {
+        let Action::Pay { transfer, currency, lifetime_ms } = self.action.clone() else {
+            return None;
+        };
+        let payment = match lifetime_ms.map(|it| it.min(lifetime_ms_max)) {
+            Some(lifetime_ms) => Operation::Offer { transfer, lifetime_ms },
+            None => Operation::Transfer(transfer),
+        };
+        Some(payment.in_currency(currency).with_id(self.id))
+    }
+
     /// What some transactions add up to in each currency, in minor units.
     pub fn totals<'a>(items: impl IntoIterator<Item = &'a Self>) -> BTreeMap<Currency, u128> {
         let mut totals = BTreeMap::new();

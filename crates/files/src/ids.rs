@@ -62,3 +62,9 @@ impl IdMaker {
 pub(crate) fn row_name(message_id: &str, payer: AccountId, payee: &str, reference: &str) -> String {
     format!("payment\0{message_id}\0{payer}\0{payee}\0{reference}")
 }
+
+/// The id that a `TxId` stands for, unless there is a UETR beside it.
+pub(crate) fn of_transaction(name: &str) -> Option<PaymentId> {
+    let made = |_| PaymentId::from_name(&format!("transaction\0{name}"));
+    (name != "NOTPROVIDED").then(|| name.parse().unwrap_or_else(made))
+}

@@ -4,6 +4,7 @@
 //! alone. [`send`] binds the file's name to its content in the ledger, so it keeps no state of its own, and can be
 //! run again from anywhere. [`write`] has the reports and statements. `docs/files.md` describes the formats.
 
+mod details;
 mod directory;
 mod file;
 mod ids;
@@ -15,4 +16,4 @@ pub mod write;
 pub use directory::Directory;
 pub use file::{Action, Due, FileError, Item, Names, Original, PaymentFile, Terms};
 pub use read::earliest_time;
-pub use send::{Doubt, LATE_CLIENT, SendError, Sent, Status, send};
+pub use send::{Doubt, LATE_CLIENT, SendError, Sent, Shortfall, Status, send};

@@ -4,12 +4,12 @@ use kestrel_api::{json::encode, pb};
 use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent, Position};
 use kestrel_types::{
     Account, AccountStatus, Authorisation, Content, EventKind, Fact, Height, LedgerEvent, Leg,
-    Numbers, OfferEnd, Operation, Payment, Place, Receipt, Request, ReturnOf, Timestamp, Transfer,
-    Withdrawal,
+    Numbers, OfferEnd, Operation, Outcome, Payment, Place, Receipt, Request, ReturnOf, Timestamp,
+    Transfer, Withdrawal,
 };
 use serde_json::{Value, json};
 
-use super::number;
+use super::{details::details_line, number};
 use crate::output::digits;
 
 /// What a verified receipt proves. Only a whole payment is called "settled".
@@ -120,7 +120,10 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
             );
         }
     }
-    (json, lines.join("\n  "))
+    if let Some(details) = receipt.details() {
+        json["details"] = json!(hex::encode(&**details));
+    }
+    (json, lines.join("\n  ") + &details_line(receipt.details()))
 }
 
 fn describe_content(receipt: &Receipt) -> String {
@@ -199,13 +202,7 @@ pub(super) fn describe_operation(operation: &Operation) -> String {
         Operation::Identified(it) => {
             format!("{} with id {}", describe_operation(&it.operation), it.id)
         }
-        Operation::Detailed(it) => {
-            format!(
-                "{} with {} bytes of details",
-                describe_operation(&it.operation),
-                operation.details_bytes()
-            )
-        }
+        Operation::Detailed(it) => describe_operation(&it.operation),
         Operation::InCurrency(it) => {
             format!("{} in {}", describe_operation(&it.operation), it.currency)
         }
@@ -220,6 +217,11 @@ pub(super) fn describe_operation(operation: &Operation) -> String {
         Operation::Release(id) => format!("release hold {id}"),
         Operation::Admin(admin) => encode(&pb::Admin::from(&**admin)).to_string(),
     }
+}
+
+/// What to call a request that took effect. An offer has paid nothing yet.
+pub(super) fn effect(operation: &Operation) -> &'static str {
+    if matches!(operation.inner(), Operation::Offer { .. }) { "offered" } else { "settled" }
 }
 
 /// What follows the description of a payment, if that is a return.
@@ -242,7 +244,10 @@ pub(super) fn describe_entry(entry: &FeedEntry) -> String {
     let mut lines = Vec::new();
     if let Some(sent) = sent {
         let text = describe_operation(&sent.request.operation);
-        lines.push(format!("sent {text}: {}", sent.outcome));
+        lines.push(match sent.outcome {
+            Outcome::Settled => format!("sent {text}: {}", effect(&sent.request.operation)),
+            refused => format!("sent {text}: {refused}"),
+        });
     }
     lines.extend(received.iter().map(|credit| {
         let from = credit.from.map_or("the issuer".into(), |account| account.to_string());
@@ -251,12 +256,19 @@ pub(super) fn describe_entry(entry: &FeedEntry) -> String {
         let returns = describe_return(credit.returns);
         format!("received {} from {from} in {}{reference}{returns}", credit.amount, credit.to)
     }));
-    format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; "))
+    let own = sent.as_ref().and_then(|it| it.request.operation.details());
+    let details = details_line(own.or(received.iter().find_map(|it| it.details.as_ref())));
+    format!("{:<14} {} {}{details}", place_text(*place), time(*at), lines.join("; "))
 }
 
-pub(super) fn describe_event(FeedEvent { place, time: at, event, .. }: &FeedEvent) -> String {
+pub(super) fn describe_event(FeedEvent { place, time: at, event, details }: &FeedEvent) -> String {
     let (kind, transfer) = (describe_kind(event), describe_transfer(&event.payment().transfer));
-    format!("{:<14} {} {kind}: {transfer}", place_text(*place), time(*at))
+    format!(
+        "{:<14} {} {kind}: {transfer}{}",
+        place_text(*place),
+        time(*at),
+        details_line(details.as_ref())
+    )
 }
 
 fn describe_kind(event: &LedgerEvent) -> String {

@@ -13,7 +13,7 @@ use clap::Subcommand;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::Timestamp;
 use kestrel_files::{
-    Action, Directory, Item, PaymentFile, Sent, Status, Terms,
+    Action, Directory, FileError, Item, PaymentFile, Sent, Status, Terms,
     write::{self, AccountDay},
 };
 use kestrel_types::{AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX};
@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use super::{
+    incoming,
     pay::iso_4217,
     session::{Connection, FIRST_MEMBER},
 };
@@ -56,12 +57,17 @@ enum Command {
     },
     /// Check a file and add it up. This needs no connection.
     Check(Input),
+    /// Write what you were offered or paid as a pacs.008, with its parties, and a return as a pacs.004.
+    Incoming(incoming::Args),
     /// Write an account's statement of one business day as a camt.053.
     Statement {
         account: AccountId,
         /// The date under which the day was closed [default: the present day so far]
         #[arg(long, value_name = "YYYY-MM-DD")]
         date: Option<BusinessDate>,
+        /// Write its entries as a camt.054, which has no balances.
+        #[arg(long)]
+        notification: bool,
     },
 }
 
@@ -89,10 +95,10 @@ struct Input {
     /// CSV: the currency of the rows which name none [default: EUR, unless the file has a title]
     #[arg(long, value_name = "CODE", value_parser = iso_4217)]
     currency: Option<Currency>,
-    /// pacs.008: how long each payee has to accept.
-    #[arg(long, default_value_t = OFFER_LIFETIME_MS_MAX, value_name = "MS")]
+    /// pacs.008: how long each payee has to accept [default: an hour, or 20 s for an instant payment]
+    #[arg(long, value_name = "MS")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(OFFER_LIFETIME_MS_MAX)))]
-    lifetime_ms: u32,
+    lifetime_ms: Option<u32>,
     /// pacs.008: pay at once, without asking the payees.
     #[arg(long, conflicts_with = "lifetime_ms")]
     settle: bool,
@@ -102,6 +108,9 @@ struct Input {
     /// Pay now, although the file asks for a later date.
     #[arg(long)]
     early: bool,
+    /// Send the payees only each reference, and none of the parties or other details.
+    #[arg(long)]
+    without_details: bool,
 }
 
 impl Input {
@@ -118,10 +127,21 @@ impl Input {
             settle,
             payer,
             early,
+            without_details,
         } = self;
-        let offer_lifetime_ms = (!settle).then_some(lifetime_ms);
-        let terms =
-            Terms { message_id, created, from, currency, count, total, offer_lifetime_ms, payer };
+        let offer_lifetime_ms = (!settle).then_some(lifetime_ms.unwrap_or(OFFER_LIFETIME_MS_MAX));
+        let terms = Terms {
+            message_id,
+            created,
+            from,
+            currency,
+            count,
+            total,
+            offer_lifetime_ms,
+            is_lifetime_chosen: lifetime_ms.is_some(),
+            without_details,
+            payer,
+        };
         let read = || anyhow::Ok(PaymentFile::read(&fs::read(&file)?, directory, &terms)?);
         let mut read = read().with_context(|| file.display().to_string())?;
         read.due.take_if(|_| early);
@@ -143,16 +163,25 @@ pub(super) async fn run(
         Command::Check(input) => {
             let path = input.file.display().to_string();
             let file = input.read(&directory)?;
-            file.due.iter().try_for_each(|due| due.check(Timestamp::now())).context(path)?;
+            file.due
+                .iter()
+                .try_for_each(|due| due.check(Timestamp::now()))
+                .context(path.clone())?;
+            let check = |it: &Item| it.check_details().map_err(|why| FileError::At(it.line, why));
+            file.items.iter().try_for_each(check).context(path)?;
             let (summary, text) = describe_file(&file);
             show(json, &summary, text)
         }
-        Command::Statement { account, date } => {
+        Command::Incoming(args) => {
+            incoming::run(args, &connection.open(FIRST_MEMBER, json)?, &directory).await
+        }
+        Command::Statement { account, date, notification } => {
             let session = connection.open(MemberId::OPERATOR, json)?;
             let day = session
                 .wait("the statement", AccountDay::fetch(&session.client, account, date))
                 .await?;
-            write::camt_053(BufWriter::new(io::stdout()), &day, &directory, Timestamp::now())?;
+            let write = if notification { write::camt_054 } else { write::camt_053 };
+            write(BufWriter::new(io::stdout()), &day, &directory, Timestamp::now())?;
             Ok(ExitCode::SUCCESS)
         }
     }
@@ -192,11 +221,18 @@ async fn send(
     session.catch_signals()?;
     let sending = async { Ok(kestrel_files::send(&session.client, &file, progress).await) };
     let sent = session.wait("the file's answers", sending).await.unwrap_or_else(|stopped| {
-        Ok(Sent { statuses: vec![Status::Unknown(stopped); file.items.len()], repeats: 0 })
+        Ok(Sent {
+            statuses: vec![Status::Unknown(stopped); file.items.len()],
+            repeats: 0,
+            shortfall: None,
+        })
     });
     drop(bar);
     let sent = sent.with_context(|| path.display().to_string()).context(UNSENT)?;
 
+    if let Some(shortfall) = sent.shortfall {
+        note(format_args!("warning: {}", shortfall.explanation()));
+    }
     // The exit code speaks of the payments, whatever becomes of the output.
     let (summary, text) = describe_sent(&file, &sent);
     let reported = report.map_or(Ok(()), |report| report.finish(&file, &sent.statuses));
@@ -262,7 +298,10 @@ fn describe_file(file: &PaymentFile) -> (Value, String) {
     (json, format!("{}{name}: {text}", file.format))
 }
 
-fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Value, String) {
+fn describe_sent(
+    file: &PaymentFile,
+    Sent { statuses, repeats, shortfall }: &Sent,
+) -> (Value, String) {
     let ((mut json, heading), mut by_status) = (describe_file(file), BTreeMap::<_, Vec<_>>::new());
     let (mut lines, all) = (vec![heading], file.items.iter().zip(statuses));
     for (item, status) in all.clone() {
@@ -274,6 +313,9 @@ fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Valu
         lines.push(format!("{code}: {text}"));
     }
     json["repeats"] = json!(repeats);
+    if let Some(shortfall) = shortfall {
+        json["details_not_sent"] = json!(shortfall.explanation());
+    }
     lines.extend((*repeats > 0).then(|| format!("sent before, and not applied again: {repeats}")));
     let problems = all.filter(|it| exit_code(*it) != 0).filter_map(|(item, status)| {
         status.reason().map(|(code, detail)| format!("line {}: {code} {detail}", item.line))

@@ -9,6 +9,7 @@ use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
 
 use super::{
     describe::{describe_entry, describe_event, describe_return, place_text, time},
+    details::details_line,
     session::{Connection, FIRST_MEMBER},
 };
 use crate::output::{digits, note};
@@ -18,7 +19,7 @@ pub(crate) fn place(text: &str) -> Result<Place> {
     Ok(Place { height: height.parse()?, index: index.parse()? })
 }
 
-fn cursor(text: &str) -> Result<Cursor> {
+pub(super) fn cursor(text: &str) -> Result<Cursor> {
     let (height, index) = text.split_once(':').context("a cursor is HEIGHT:INDEX, such as 12:0")?;
     Ok(Cursor { height: height.parse()?, index: index.parse()? })
 }
@@ -55,6 +56,9 @@ pub(crate) struct StatementArgs {
     /// Write every page, as CSV.
     #[arg(long)]
     csv: bool,
+    /// Also give each payment's details. CSV has them in hexadecimal.
+    #[arg(long)]
+    details: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -68,7 +72,7 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
         to_time: args.until,
         cursor: args.cursor,
         limit: Some(if args.csv { 1_000 } else { args.limit }),
-        with_details: false,
+        with_details: args.details,
     };
     let read = |period| {
         let page = session.client.statement(args.account, period, Freshness::Session);
@@ -134,7 +138,11 @@ fn table(page: &Statement) -> String {
     let total =
         |name: &str, balance| format!("{:<68}{balance:>15}", format!("{name} ({})", page.currency));
     let mut lines = vec![line(COLUMNS.map(Into::into)), total("opening", page.opening_balance)];
-    lines.extend(page.entries.iter().map(row).map(line));
+    lines.extend(page.entries.iter().map(|entry| {
+        let unknown =
+            if entry.details_unknown { "\n  Any details are past retention." } else { "" };
+        line(row(entry)) + &details_line(entry.details.as_ref()) + unknown
+    }));
     let end = StatementEnd::new(page.next.is_some(), page.interim);
     lines.push(total(&end.name().replace('_', " "), page.closing_balance));
     lines.extend(page.truncated_before.map(truncation));

@@ -5,16 +5,24 @@
 use std::{pin::pin, process::ExitCode};
 
 use anyhow::{Context, Result};
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use kestrel_api::{json::encode, pb};
-use kestrel_client::{Error, Freshness::Linearizable, Page};
-use kestrel_types::{Account, MemberId, Reference};
+use kestrel_client::{
+    Client, Error,
+    Freshness::{self, Linearizable},
+    Page, PaymentSearch,
+};
+use kestrel_types::{Account, Details, EventKind, MemberId, OpenOffer, Reference};
 use serde_json::{Value, json};
 
 use super::{
     describe::{describe_position, describe_status, time},
+    details::details_line,
     session::Session,
 };
+
+/// The most lookups at once, which is within a member's quota at a gateway.
+const LOOKUPS_MAX: usize = 8;
 
 #[derive(clap::Args)]
 pub(super) struct Whose {
@@ -67,15 +75,53 @@ pub(super) async fn holds(session: &Session, whose: Whose) -> Result<ExitCode> {
     .await
 }
 
-pub(super) async fn offers(session: &Session, whose: Whose) -> Result<ExitCode> {
+pub(super) async fn offers(
+    session: &Session,
+    whose: Whose,
+    with_details: bool,
+) -> Result<ExitCode> {
+    let look_up = async |offer: OpenOffer| {
+        let details = match with_details {
+            true => Box::pin(details_of(&session.client, &offer)).await?,
+            false => Some(None),
+        };
+        Ok::<_, Error>((offer, details))
+    };
     let pages = session.client.offers(whose.member(session), Linearizable);
-    list(session, "offers", pages, |it| {
+    let pages = pages.and_then(async |Page { items, height }| {
+        let items = stream::iter(items).map(&look_up).buffered(LOOKUPS_MAX).try_collect().await?;
+        Ok(Page { items, height })
+    });
+    list(session, "offers", pages, |(it, details)| {
         let name = format!("offer {} of member {} to member {}", it.id, it.payer, it.payee);
         let rest = ending(it.reference, time(it.expires));
-        let text = format!("{name}: {} from {} to {}{rest}", it.amount, it.from, it.to);
-        (encode(&pb::OpenOffer::from(it)), text)
+        let mut text = format!("{name}: {} from {} to {}{rest}", it.amount, it.from, it.to);
+        let mut json = encode(&pb::OpenOffer::from(it));
+        match details {
+            Some(None) => {}
+            Some(Some(details)) => {
+                json["details"] = json!(hex::encode(&**details));
+                text += &details_line(Some(details));
+            }
+            None => {
+                json["details_unknown"] = json!(true);
+                text += "\n  Any details are past retention.";
+            }
+        }
+        (json, text)
     })
     .await
+}
+
+/// Only the block that made an offer has its details. It is `None` if that is past retention.
+async fn details_of(client: &Client, offer: &OpenOffer) -> Result<Option<Option<Details>>, Error> {
+    let search = PaymentSearch::by_id(offer.id).sent_by(offer.payer);
+    let events = match client.find_payments(&search, Freshness::Session).await {
+        Err(Error::TooOld) => return Ok(None),
+        found => found?.events,
+    };
+    let made = events.into_iter().rfind(|it| matches!(it.event.kind, EventKind::Offered { .. }));
+    Ok(made.map(|it| it.details))
 }
 
 fn ending(reference: Reference, until: String) -> String {

@@ -185,9 +185,14 @@ fn take_lease(session: &Session) -> Result<Lease> {
 
 /// A decision for programs and for people.
 pub(super) fn describe(decision: Decision) -> (Value, String) {
+    describe_as("settled", decision)
+}
+
+/// Likewise. People are told that it is `done` if it took effect.
+pub(super) fn describe_as(done: &str, decision: Decision) -> (Value, String) {
     let Place { height, index } = decision.place;
     let text = match decision.outcome {
-        Outcome::Settled => format!("settled at {height}:{index}"),
+        Outcome::Settled => format!("{done} at {height}:{index}"),
         Outcome::Refused(why) => {
             format!("refused at {height}:{index}: {} ({})", why.explanation(), why.code())
         }
@@ -273,10 +278,20 @@ impl Submitted {
 
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
+        self.report_as("settled", session, more)
+    }
+
+    /// Likewise. People are told that it is `done` if it took effect.
+    pub(super) fn report_as(
+        self,
+        done: &str,
+        session: &Session,
+        more: &[(&str, String)],
+    ) -> Result<ExitCode> {
         let is_too_old = self.result == Err(Error::TooOld);
         let (key, is_decided) = (self.key, matches!(self.result, Ok(_) | Err(Error::Retired)));
         let (code, (mut json, mut text)) = match self.result {
-            Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe(decision)),
+            Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe_as(done, decision)),
             Err(error @ (Error::Conflict | Error::Retired)) => {
                 (4, (undecided(&error), error.to_string()))
             }

@@ -8,8 +8,9 @@ use kestrel_client::{Error, Obstacle};
 use kestrel_types::{Currency, MemberId, Operation, Outcome, PaymentId, Reason};
 
 use super::{
+    details::DetailsArgs,
     list::{self, Whose},
-    number::{Numbering, describe, undecided},
+    number::{Numbering, describe, describe_as, undecided},
     pay::{Payment, iso_4217},
     session::{Connection, FIRST_MEMBER, Session},
 };
@@ -36,10 +37,18 @@ enum Command {
         #[arg(long, value_name = "CODE", value_parser = iso_4217)]
         currency: Option<Currency>,
         #[command(flatten)]
+        details: DetailsArgs,
+        #[command(flatten)]
         numbering: Numbering,
     },
     /// List the open offers that you have made or may answer.
-    List(Whose),
+    List {
+        #[command(flatten)]
+        whose: Whose,
+        /// Also look up each offer's details.
+        #[arg(long)]
+        details: bool,
+    },
     /// Be paid an offer that was made to you. It is safe to repeat.
     Accept(Name),
     /// End an offer that was made to you, unpaid. It is safe to repeat.
@@ -64,10 +73,10 @@ struct Name {
 pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(FIRST_MEMBER, json)?;
     match args.command {
-        Command::Make { payment, lifetime_ms, currency, numbering } => {
+        Command::Make { payment, lifetime_ms, currency, details, numbering } => {
             let offer = Operation::Offer { transfer: payment.into(), lifetime_ms };
             let offer = currency.into_iter().fold(offer, Operation::in_currency);
-            let made = numbering.submit(&session, offer).await?;
+            let made = numbering.submit(&session, offer.with_details(details.read()?)).await?;
             let note = made.key.id.filter(|_| made.is_settled()).map(|id| {
                 (
                     "note",
@@ -76,9 +85,9 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
                     ),
                 )
             });
-            made.report(&session, note.as_slice())
+            made.report_as("offered", &session, note.as_slice())
         }
-        Command::List(whose) => list::offers(&session, whose).await,
+        Command::List { whose, details } => list::offers(&session, whose, details).await,
         Command::Accept(Name { id, payer }) => {
             answer(&session, Operation::Accept { payer, id }, "accepted and paid").await
         }
@@ -94,10 +103,7 @@ async fn answer(session: &Session, answer: Operation, done: &str) -> Result<Exit
     let sent = async { session.client.submit(0, Default::default(), answer).await };
     let advise = |error: Error, advice| (undecided(&error), format!("{error}\n{advice}"));
     let (code, (json, text)) = match session.wait("the end of the offer", sent).await {
-        Ok(decision) if decision.outcome == Outcome::Settled => {
-            let (json, text) = describe(decision);
-            (0, (json, text.replace("settled", done)))
-        }
+        Ok(decision) if decision.outcome == Outcome::Settled => (0, describe_as(done, decision)),
         Ok(decision) => (3, describe(decision)),
         Err(error @ (Error::Invalid(_) | Error::Forbidden(_))) => return Err(error.into()),
         Err(Error::Unknown(delay)) if delay.obstacle == Obstacle::StrayAnswer => (

@@ -12,6 +12,7 @@ use kestrel_types::{
 
 use super::{
     describe::{describe_transfer, time},
+    details::DetailsArgs,
     list::{self, Whose},
     number::{Numbering, describe},
     session::{Connection, FIRST_MEMBER, Session},
@@ -53,11 +54,13 @@ pub(crate) struct TransferArgs {
     #[command(flatten)]
     payment: Payment,
     /// A further transfer, such as a fee. All settle, or none. May be repeated.
-    #[arg(long, value_name = "FROM:TO:AMOUNT", value_parser = leg)]
+    #[arg(long, value_name = "FROM:TO:AMOUNT", value_parser = leg, conflicts_with_all = ["details", "details_file"])]
     leg: Vec<Transfer>,
     /// Have it refused unless the paying account holds this currency.
     #[arg(long, value_name = "CODE", value_parser = iso_4217, conflicts_with = "leg")]
     currency: Option<Currency>,
+    #[command(flatten)]
+    details: DetailsArgs,
     #[command(flatten)]
     numbering: Numbering,
     #[command(flatten)]
@@ -79,6 +82,7 @@ pub(super) async fn transfer(args: TransferArgs, json: bool) -> Result<ExitCode>
         Operation::Linked(iter::once(args.payment.into()).chain(args.leg).collect())
     };
     let operation = args.currency.into_iter().fold(operation, Operation::in_currency);
+    let operation = operation.with_details(args.details.read()?);
     args.numbering.submit(&session, operation).await?.report(&session, &[])
 }
 

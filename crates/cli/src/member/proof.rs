@@ -30,13 +30,22 @@ pub(crate) struct ReceiptArgs {
     /// The request's place, from its answer, a statement or the feed.
     #[arg(value_name = "HEIGHT:INDEX", value_parser = place)]
     place: Place,
+    /// Also prove the payment's details, which whoever gets the receipt can then read.
+    #[arg(long)]
+    details: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub(super) async fn receipt(args: ReceiptArgs, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(FIRST_MEMBER, json)?;
-    let (_, receipt) = session.wait("the receipt", session.client.receipt(args.place)).await?;
+    let receipt = async {
+        match args.details {
+            true => session.client.receipt_with_details(args.place).await,
+            false => session.client.receipt(args.place).await,
+        }
+    };
+    let (_, receipt) = session.wait("the receipt", receipt).await?;
     write_proof(&json::encode(&pb::Receipt::from(&receipt)))
 }
 

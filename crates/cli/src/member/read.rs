@@ -8,7 +8,8 @@ use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{AccountId, Height, MemberId, Request, Seq};
 
 use super::{
-    describe::{describe_account, describe_operation},
+    describe::{describe_account, describe_operation, effect},
+    details::details_line,
     number,
     proof::write_proof,
     session::{Connection, FIRST_MEMBER},
@@ -85,7 +86,8 @@ pub(super) async fn request(args: RequestArgs, json: bool) -> Result<ExitCode> {
             "unused so far by {sender}. An attempt that is still on its way may yet settle."
         ),
         Some(Recorded { operation, decision }) => {
-            let (outcome, text) = (number::describe(decision).1, describe_operation(&operation));
+            let outcome = number::describe_as(effect(&operation), decision).1;
+            let text = describe_operation(&operation) + &details_line(operation.details());
             response.request = Some((&Request { seq: args.seq, operation }).into());
             response.answer = Some(decision.into());
             format!("{outcome}\n  {text}\n  sent by {sender}")

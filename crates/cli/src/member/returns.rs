@@ -4,9 +4,10 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use kestrel_client::{Error, Freshness, Received};
-use kestrel_types::{AccountId, Amount, MemberId, PaymentId, Reason};
+use kestrel_types::{AccountId, Amount, MemberId, Operation, PaymentId, Reason};
 
 use super::{
+    details::DetailsArgs,
     number::Numbering,
     session::{Connection, FIRST_MEMBER},
 };
@@ -35,14 +36,27 @@ pub(crate) struct Args {
     #[arg(long, value_name = "ACCOUNT", requires = "from")]
     to: Option<AccountId>,
     #[command(flatten)]
+    details: DetailsArgs,
+    #[command(flatten)]
     numbering: Numbering,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
-    let Args { payment: id, reason, amount, reference, payer, from, to, numbering, connection } =
-        args;
+    let Args {
+        payment: id,
+        reason,
+        amount,
+        reference,
+        payer,
+        from,
+        to,
+        details,
+        numbering,
+        connection,
+    } = args;
+    let details = details.read()?;
     let session = connection.open(FIRST_MEMBER, json)?;
     let received = match (payer, to, from, amount) {
         (Some(payer), Some(from), Some(to), Some(amount)) => {
@@ -79,5 +93,8 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     };
     let mut returned = received.returning(amount.unwrap_or(received.amount), reason);
     returned.transfer.reference = reference.filter(|text| !text.is_empty());
-    numbering.submit(&session, returned.into()).await?.report(&session, &[])
+    numbering
+        .submit(&session, Operation::from(returned).with_details(details))
+        .await?
+        .report(&session, &[])
 }

@@ -29,11 +29,12 @@ impl<'a> Element<'a> {
         FileError::at(self.line(), format_args!("{} {what}", self.name()))
     }
 
+    pub(super) fn children(self) -> impl Iterator<Item = Self> {
+        self.node.children().filter(Node::is_element).map(move |node| Self { node, ..self })
+    }
+
     pub(super) fn all(self, name: &str) -> impl Iterator<Item = Self> {
-        self.node
-            .children()
-            .map(move |node| Self { node, ..self })
-            .filter(move |child| child.name() == name)
+        self.children().filter(move |child| child.name() == name)
     }
 
     /// The elements within it that hold text, or itself if it does.

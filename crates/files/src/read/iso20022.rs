@@ -1,13 +1,15 @@
-//! The four messages that a member sends. Only what bears on the ledger is read, and no schema is applied.
+//! The four messages that a member sends. Only what bears on the ledger is interpreted, and no schema is applied.
 
 use std::borrow::Cow;
 
-use jiff::{Timestamp, civil::Date, tz::Offset};
+use jiff::{SignedDuration, Timestamp, civil::Date, tz::Offset};
 use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
 use roxmltree::Document;
 
 use super::{
-    check_sum, earliest_time,
+    check_sum,
+    details::Shared,
+    earliest_time,
     element::{Element, Result},
     parties::{self, Role},
     statuses::{self, Verdict},
@@ -17,7 +19,7 @@ use crate::{
     Action, Directory, Due, FileError, Item, Names, Original, PaymentFile, Terms,
     directory::Resolved,
     file::Origin,
-    ids::{IdMaker, IdSource},
+    ids::{self, IdMaker, IdSource},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +48,9 @@ const UNSUPPORTED: [(&str, Option<&str>, &str); 7] = [
     ("TillTm", None, "bounds the time of settlement: remove it, and send the file in time"),
     ("RjctTm", None, "bounds the time of settlement: remove it, and send the file in time"),
 ];
+
+/// How long an instant payment may take, from when its payer's bank accepted it.
+const INSTANT_LIFETIME_MS: u32 = 20_000;
 
 /// "Reason not specified by the agent."
 const NO_REASON: &str = "MS03";
@@ -92,6 +97,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         due: None,
         first_due: None,
         shared_dates: dates(header).collect(),
+        shared: Shared::of_message(message)?,
     };
     let items = match kind {
         Kind::Initiation => reader.initiation(message),
@@ -179,12 +185,16 @@ struct Reader<'a> {
     first_due: Option<Timestamp>,
     /// The dates of the present group, and then those of the message.
     shared_dates: Vec<Element<'a>>,
+    /// What the present group and the message add to each transaction's details.
+    shared: Shared,
 }
 
 impl<'a> Reader<'a> {
     fn initiation(&mut self, message: Element<'a>) -> Result<Vec<Item>> {
         let (mut items, of_message) = (Vec::new(), self.shared_dates.clone());
+        let shared = self.shared.clone();
         for group in message.all("PmtInf") {
+            self.shared = shared.with(group)?;
             if let Some(method) =
                 group.find(&["PmtMtd"])?.filter(|it| !["TRF", "TRA"].contains(&&*it.text()))
             {
@@ -245,11 +255,18 @@ impl<'a> Reader<'a> {
             is_payee_pooled: to.is_pooled,
             is_original_vague: false,
         };
+        let details = self.shared.with(transaction)?;
+        let is_instant = details.is_instant() && !self.terms.is_lifetime_chosen;
+        let lifetime_ms = lifetime_ms.map(|it| if is_instant { INSTANT_LIFETIME_MS } else { it });
+        let deadline =
+            transaction.all("AccptncDtTm").next().filter(|_| is_instant && lifetime_ms.is_some());
         Ok(Item {
             line,
             id,
             names,
             action: Action::Pay { transfer, currency, lifetime_ms },
+            details: details.into_details(),
+            deadline: deadline.and_then(instant_deadline),
             origin,
         })
     }
@@ -271,6 +288,8 @@ impl<'a> Reader<'a> {
                 id,
                 names,
                 action: Action::Answer { payer, rejection, original },
+                details: Vec::new(),
+                deadline: None,
                 origin: Origin::default(),
             });
         }
@@ -312,6 +331,8 @@ impl<'a> Reader<'a> {
                 currency,
                 original,
             },
+            details: self.shared.with(transaction)?.into_details(),
+            deadline: None,
             origin: Origin { source, written, is_original_vague, ..Origin::default() },
         })
     }
@@ -357,6 +378,12 @@ fn due_time(text: &str) -> std::result::Result<(Date, Timestamp), &'static str> 
     Ok((date, time))
 }
 
+/// A time of acceptance without an offset could be hours out, and sets none.
+fn instant_deadline(accepted: Element<'_>) -> Option<Timestamp> {
+    let lifetime = SignedDuration::from_millis(INSTANT_LIFETIME_MS.into());
+    accepted.text().parse::<Timestamp>().ok()?.checked_add(lifetime).ok()
+}
+
 fn shortened(reference: &str) -> &str {
     &reference[..reference.floor_char_boundary(TEXT_BYTES_MAX)]
 }
@@ -397,9 +424,7 @@ fn identify(
 }
 
 fn by_transaction_id(names: &Names) -> Option<(PaymentId, IdSource)> {
-    let name = names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED")?;
-    let id = name.parse().unwrap_or_else(|_| PaymentId::from_name(&format!("transaction\0{name}")));
-    Some((id, IdSource::Transaction))
+    Some((ids::of_transaction(names.transaction.as_ref()?)?, IdSource::Transaction))
 }
 
 /// The payment that a status or a return is about.

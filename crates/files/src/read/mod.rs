@@ -1,5 +1,6 @@
 //! From bytes to a checked [`PaymentFile`].
 
+mod details;
 mod element;
 mod iso20022;
 mod parties;
@@ -20,7 +21,10 @@ impl PaymentFile {
     pub fn read(bytes: &[u8], directory: &Directory, terms: &Terms) -> Result<Self, FileError> {
         let text = decode(bytes)?;
         let read = if text.trim_start().starts_with('<') { iso20022::read } else { table::read };
-        let file = read(&text, directory, terms)?;
+        let mut file = read(&text, directory, terms)?;
+        if terms.without_details {
+            file.items.iter_mut().for_each(|it| it.details = Vec::new());
+        }
         let count = file.items.len();
         if count == 0 {
             return Err(FileError::Whole("the file has nothing to send".into()));

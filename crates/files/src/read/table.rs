@@ -17,7 +17,7 @@ use crate::{
 /// A payee's `name` is for the people who read the file, and is not sent.
 const COLUMNS: Columns = Columns {
     required: &["to", "amount"],
-    optional: &["from", "currency", "reference", "id", "bic", "name"],
+    optional: &["from", "currency", "reference", "id", "bic", "name", "details"],
 };
 
 pub(super) fn read(
@@ -59,7 +59,8 @@ pub(super) fn read(
 /// A row whose text has split, and which omits a blank last cell, has the right length and amount. Its accounts have then
 /// moved to the right, so it is refused if a cell there could be one.
 fn check_one_reading(row: &Row<'_>, directory: &Directory) -> Result<(), String> {
-    let is_text = |it: &&str| ["reference", "name", "id"].contains(it) && row.text(it).is_some();
+    let is_text =
+        |it: &&str| ["reference", "name", "id", "details"].contains(it) && row.text(it).is_some();
     let mut columns = row.columns().skip_while(|it| *it != "amount");
     let Some(text) = columns.find(is_text) else { return Ok(()) };
     let columns = Vec::from_iter(columns);
@@ -75,10 +76,12 @@ fn check_one_reading(row: &Row<'_>, directory: &Directory) -> Result<(), String>
     })
 }
 
-/// Whether the row, if it was cut short, could have been another payment of the same amount. An IBAN checks itself.
+/// Whether the row, if it was cut short, could have been another payment of the same amount, or have had other details.
+/// An IBAN checks itself.
 fn may_name_other_accounts(row: &Row<'_>) -> bool {
     let is_open = |column| match column {
         "from" | "to" => !row.text(column).is_some_and(is_iban),
+        "details" => true,
         "bic" => row.text("bic").is_none() && !row.text("to").is_some_and(is_iban),
         _ => false,
     };
@@ -204,6 +207,8 @@ fn payment(
         id,
         names,
         action: Action::Pay { transfer, currency, lifetime_ms: None },
+        details: row.text("details").unwrap_or_default().into(),
+        deadline: None,
         origin: Origin {
             source,
             written: [&from.written, &to.written, reference].join("\0"),

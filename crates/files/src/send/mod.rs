@@ -3,6 +3,7 @@
 mod admit;
 mod age;
 mod bind;
+mod carry;
 mod claim;
 mod history;
 mod old;
@@ -21,6 +22,7 @@ use kestrel_types::{EventKind, Height, OfferEnd, Operation, ReadToken, Refusal, 
 
 use self::{admit::Admission, bind::Binding, recorded::place_of_payment};
 pub use self::{
+    carry::Shortfall,
     claim::LATE_CLIENT,
     status::{Doubt, Status},
 };
@@ -36,6 +38,8 @@ pub struct Sent {
     pub statuses: Vec<Status>,
     /// How many of them the ledger had recorded before this run began.
     pub repeats: usize,
+    /// Why some payees lack their details, if any do.
+    pub shortfall: Option<Shortfall>,
 }
 
 /// Why none of a file was sent.
@@ -89,6 +93,7 @@ pub async fn send(
     let offers = operation::open_offers(client);
     let operations = stream::iter(items).map(|(_, item)| operation::of(&run, &offers, item));
     run.operations = operations.buffered(READS_MAX).try_collect().await?;
+    let takes_details = run.carry().await?;
     let mut statuses = match run.admit_and_pay().await {
         Err(SendError::Client(Error::TooOld)) => {
             let why = "its name or a TxId may have been used before the retained history, so it could be paid \
@@ -112,7 +117,14 @@ pub async fn send(
         let open = statuses.iter_mut().filter(|status| matches!(status, Status::Offered(_)));
         open.for_each(|status| *status = Status::Unknown(error.clone()));
     }
-    Ok(Sent { statuses, repeats })
+    let shortfall = match takes_details {
+        false => Some(Shortfall::OldRules),
+        true if repeats > 0 && run.lacks_details(&statuses).await == Ok(true) => {
+            Some(Shortfall::EarlierRun)
+        }
+        true => None,
+    };
+    Ok(Sent { statuses, repeats, shortfall })
 }
 
 impl Run<'_> {

@@ -45,16 +45,10 @@ pub(super) async fn of(
 async fn resolve(
     run: &Run<'_>,
     offers: &OpenOffers<'_>,
-    &Item { id, ref action, ref origin, .. }: &Item,
+    item @ &Item { id, ref action, ref origin, .. }: &Item,
 ) -> Result<Operation, Error> {
     Ok(match *action {
-        Action::Pay { ref transfer, currency, lifetime_ms } => {
-            let payment = match lifetime_ms {
-                Some(lifetime_ms) => Operation::Offer { transfer: transfer.clone(), lifetime_ms },
-                None => Operation::Transfer(transfer.clone()),
-            };
-            payment.in_currency(currency).with_id(id)
-        }
+        Action::Pay { .. } => item.payment(u32::MAX).expect("it is a payment"),
         Action::Answer { payer, rejection, ref original } => {
             let payer = Box::pin(payer_of_offer(run.client, offers, id, payer, original)).await?;
             rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {

@@ -7,6 +7,7 @@ use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{Operation, PaymentId, Place};
 
 use super::{Doubt, READS_MAX, Run, Status};
+use crate::details;
 
 impl Run<'_> {
     /// What the retained history has under one of the member's ids.
@@ -45,7 +46,8 @@ impl Run<'_> {
         }
     }
 
-    /// Whether `recorded` is the payment of the row at this position. An offer's lifetime is no part of a file.
+    /// Whether `recorded` is the payment of the row at this position. An offer's lifetime is no part of a file, and
+    /// one of two runs may have had no details to send.
     pub(super) fn is_same(&self, at: usize, recorded: &Operation) -> bool {
         let own = &self.operations[at];
         let is_same_payment = match (recorded.inner(), own.inner()) {
@@ -54,7 +56,9 @@ impl Run<'_> {
             }
             (was, is) => was == is,
         };
+        let both = recorded.details().zip(own.details());
         is_same_payment
+            && both.is_none_or(|(was, is)| details::is_same(was, is))
             && recorded.stated_currency().is_none_or(|it| Some(it) == own.stated_currency())
     }
 }

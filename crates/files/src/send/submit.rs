@@ -40,7 +40,9 @@ impl Run<'_> {
         // A repeat stands in for a search that fails.
         let mut found = self.find_many(ids.collect(), false).await.unwrap_or_default();
         found.retain(|at, it| {
-            it.operation == operations[*at] && self.client.timeline() == self.timeline
+            let is_same = it.operation == operations[*at]
+                || it.operation == operations[*at].clone().with_details(None);
+            is_same && self.client.timeline() == self.timeline
         });
         let rest = (0..operations.len()).filter(|at| !found.contains_key(at));
         let rest = Vec::from_iter(rest.map(|at| operations[at].clone()));

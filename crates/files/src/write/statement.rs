@@ -1,16 +1,23 @@
 //! An account's statement of one business day.
 
-use std::io::{Error, Result, Write};
+use std::io::{Result, Write};
 
 use jiff::Timestamp;
 use kestrel_client::{Client, Entry, Freshness, Period, Statement};
-use kestrel_types::{AccountId, BusinessDate, Currency, Day};
+use kestrel_types::{AccountId, Amount, BusinessDate, Currency, Day, ReturnOf};
+use serde_json::{Value, json};
 
-use super::xml::{Xml, printable, uetr, unhyphenated};
+use super::{
+    draft::{self, Draft},
+    xml::{Xml, identifier, time, uetr, unhyphenated},
+};
 use crate::Directory;
 
 const DAY_US: u64 = 24 * 60 * 60 * 1_000_000;
-const REMITTANCE_CHARS_MAX: usize = 140;
+const PARTIES: [&str; 7] =
+    ["InitgPty", "Dbtr", "DbtrAcct", "UltmtDbtr", "Cdtr", "CdtrAcct", "UltmtCdtr"];
+const AGENTS: [&str; 5] = ["DbtrAgt", "CdtrAgt", "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"];
+const UNKNOWN_DETAILS: &str = "Any details of this payment are past retention.";
 
 /// All that happened to an account in one business day.
 #[derive(Clone, Debug)]
@@ -33,7 +40,13 @@ impl AccountDay {
         let owner = client.balance(account, Freshness::Linearizable).await?.owner;
         let day = client.day_statement(owner, date, Freshness::Session).await?.day;
         let (from_height, to_height) = (Some(day.from_height), Some(day.to_height));
-        let period = Period { from_height, to_height, limit: Some(1000), ..Period::default() };
+        let period = Period {
+            from_height,
+            to_height,
+            limit: Some(1000),
+            with_details: true,
+            ..Period::default()
+        };
         let mut statement = client.statement(account, period, Freshness::Session).await?.value;
         while let cursor @ Some(_) = statement.next {
             let page = client
@@ -59,11 +72,7 @@ pub fn camt_053(
         day,
         statement: Statement { currency, entries, opening_balance, closing_balance, .. },
     } = of;
-    if !currency.is_iso_4217() {
-        return Err(Error::other(format!(
-            "ISO 4217 does not list {currency}, so its decimals are not known: `kestrel statement` gives minor units"
-        )));
-    }
+    draft::check_currency(*currency)?;
     let date = day.date.unwrap_or_else(|| unfinished_date(day)).to_string();
     let (last_balance, suffix) =
         if day.date.is_some() { ("CLBD", "") } else { ("ITBD", "-interim") };
@@ -71,10 +80,7 @@ pub fn camt_053(
         xml.text(&["Id"], &format!("{account}-{}{suffix}", day.number))?;
         xml.optional("ElctrncSeqNb", day.date.map(|_| day.number.to_string()))?;
         xml.text(&["CreDtTm"], &format!("{created:.3}"))?;
-        xml.within(&["Acct"], |xml| {
-            account_id(xml, *account, directory)?;
-            xml.text(&["Ccy"], &currency.to_string())
-        })?;
+        account_element(xml, of, directory)?;
         for (code, balance) in [("OPBD", opening_balance), (last_balance, closing_balance)] {
             xml.within(&["Bal"], |xml| {
                 xml.text(&["Tp", "CdOrPrtry", "Cd"], code)?;
@@ -82,13 +88,29 @@ pub fn camt_053(
                 xml.text(&["Dt", "Dt"], &date)
             })?;
         }
-        xml.within(&["TxsSummry"], |xml| summary(xml, entries, *currency))?;
-        entries
-            .iter()
-            .try_for_each(|it| xml.within(&["Ntry"], |xml| entry(xml, it, *currency, directory)))
+        summary_and_entries(xml, entries, *currency, directory)
     };
     Xml::message(out, ["camt.053.001.08", "BkToCstmrStmt"], created, |xml| {
         xml.within(&["Stmt"], body)
+    })
+}
+
+/// Writes a camt.054.001.08, which has the entries of a statement and no balances.
+pub fn camt_054(
+    out: impl Write,
+    of: &AccountDay,
+    directory: &Directory,
+    created: Timestamp,
+) -> Result<()> {
+    let Statement { currency, entries, .. } = &of.statement;
+    draft::check_currency(*currency)?;
+    Xml::message(out, ["camt.054.001.08", "BkToCstmrDbtCdtNtfctn"], created, |xml| {
+        xml.within(&["Ntfctn"], |xml| {
+            xml.text(&["Id"], &format!("{}-{}", of.account, of.day.to_height))?;
+            xml.text(&["CreDtTm"], &format!("{created:.3}"))?;
+            account_element(xml, of, directory)?;
+            summary_and_entries(xml, entries, *currency, directory)
+        })
     })
 }
 
@@ -98,11 +120,27 @@ fn unfinished_date(day: &Day) -> BusinessDate {
     BusinessDate(day.previous_date.map_or(today, |closed| today.max(closed.0 + 1)))
 }
 
-fn account_id(xml: &mut Xml<impl Write>, account: AccountId, directory: &Directory) -> Result<()> {
-    match directory.iban(account) {
-        Some(iban) => xml.text(&["Id", "IBAN"], iban),
-        None => xml.text(&["Id", "Othr", "Id"], &account.to_string()),
-    }
+fn account_element(
+    xml: &mut Xml<impl Write>,
+    of: &AccountDay,
+    directory: &Directory,
+) -> Result<()> {
+    xml.within(&["Acct"], |xml| {
+        xml.elements(&draft::account(of.account, directory))?;
+        xml.text(&["Ccy"], &of.statement.currency.to_string())
+    })
+}
+
+fn summary_and_entries(
+    xml: &mut Xml<impl Write>,
+    entries: &[Entry],
+    currency: Currency,
+    directory: &Directory,
+) -> Result<()> {
+    xml.within(&["TxsSummry"], |xml| summary(xml, entries, currency))?;
+    entries
+        .iter()
+        .try_for_each(|it| xml.within(&["Ntry"], |xml| entry(xml, it, currency, directory)))
 }
 
 fn summary(xml: &mut Xml<impl Write>, entries: &[Entry], currency: Currency) -> Result<()> {
@@ -123,7 +161,7 @@ fn entry(
     currency: Currency,
     directory: &Directory,
 ) -> Result<()> {
-    let booked = Timestamp::from_microsecond(entry.time.0.cast_signed()).map_err(Error::other)?;
+    let booked = time(entry.time)?;
     xml.signed_amount(entry.change.0, currency)?;
     xml.text(&["Sts", "Cd"], "BOOK")?;
     xml.text(&["BookgDt", "DtTm"], &format!("{booked:.3}"))?;
@@ -151,32 +189,75 @@ fn details(
     currency: Currency,
     directory: &Directory,
 ) -> Result<()> {
-    xml.within(&["Refs"], |xml| {
-        xml.identifier("EndToEndId", entry.reference.as_deref())?;
-        xml.optional("UETR", entry.payment_id.and_then(uetr))?;
-        xml.text(&["ClrSysRef"], &format!("{}:{}", entry.place.height, entry.place.index))?;
-        // The ledger does not know a payment's TxId, but only the id that was made from it.
-        entry.payment_id.map_or(Ok(()), |id| {
-            xml.within(&["Prtry"], |xml| {
-                xml.text(&["Tp"], "PaymentId")?;
-                xml.text(&["Ref"], &unhyphenated(id))
-            })
-        })
-    })?;
-    xml.signed_amount(entry.change.0, currency)?;
+    let mut draft = Draft::of(entry.details.as_ref());
+    // An entry has no place for these, and they name no party.
+    for name in ["ChrgBr", "AccptncDtTm", "SttlmPrty"] {
+        draft.take(&[name]);
+    }
+    draft.take(&["PmtTpInf", "SvcLvl"]);
+    let reference = entry.reference.as_deref();
+    let end_to_end = draft.take_valid(&["PmtId", "EndToEndId"], "35");
+    let references = json!({
+        "MsgId": draft.take(&["MsgId"]),
+        "PmtInfId": draft.take(&["PmtInfId"]),
+        "InstrId": draft.take(&["PmtId", "InstrId"]),
+        "EndToEndId": end_to_end.or_else(|| Some(identifier(reference?)?.into())),
+        "UETR": draft.overrule(&["PmtId", "UETR"], entry.payment_id.and_then(uetr).into()),
+        // Only the details know it. The ledger has just the id that was made from it.
+        "TxId": draft.take(&["PmtId", "TxId"]),
+        "ClrSysRef": format!("{}:{}", entry.place.height, entry.place.index),
+        "Prtry": entry.payment_id.map(|id| json!({ "Tp": "PaymentId", "Ref": unhyphenated(id) })),
+    });
+    let mut related = |names: &[&str]| {
+        let mut take = |name| match entry.returns {
+            Some(_) => draft.take(&["RtrChain", name]),
+            None => draft.take(&[name]),
+        };
+        let given = names.iter().map(|name| (*name, take(name))).filter(|(_, it)| !it.is_null());
+        Some(Value::from_iter(given)).filter(|it| *it != json!({})).unwrap_or_default()
+    };
+    let (mut parties, agents) = (related(&PARTIES), related(&AGENTS));
+    let mut notes = Vec::from_iter(entry.details_unknown.then(|| UNKNOWN_DETAILS.to_owned()));
     if let Some(other) = entry.counterparty {
-        let role = if entry.change.0 < 0 { "CdtrAcct" } else { "DbtrAcct" };
-        xml.within(&["RltdPties", role], |xml| account_id(xml, other, directory))?;
+        let (role, known) = (
+            if entry.change.0 < 0 { "CdtrAcct" } else { "DbtrAcct" },
+            draft::account(other, directory),
+        );
+        match draft.fit("Account", parties[role].take()) {
+            Some(stated) => {
+                notes.extend(
+                    (stated != known)
+                        .then(|| format!("The other account in the ledger is {other}.")),
+                );
+                parties[role] = stated;
+            }
+            None => parties[role] = known,
+        }
     }
-    if let Some(reference) = &entry.reference {
-        let characters = Vec::from_iter(printable(reference).chars());
-        let mut lines = characters.chunks(REMITTANCE_CHARS_MAX).map(String::from_iter);
-        xml.within(&["RmtInf"], |xml| lines.try_for_each(|line| xml.text(&["Ustrd"], &line)))?;
+    let remittance = draft.take_valid(&["RmtInf"], "Remittance");
+    let placed = json!({
+        "Refs": references,
+        "Amt": draft::amount(Amount(entry.change.0.unsigned_abs()), currency),
+        "CdtDbtInd": if entry.change.0 < 0 { "DBIT" } else { "CRDT" },
+        "RltdPties": parties,
+        "RltdAgts": agents,
+        "LclInstrm": draft.take(&["PmtTpInf", "LclInstrm"]),
+        "Purp": draft.take(&["Purp"]),
+        "RltdRmtInf": draft.take(&["RltdRmtInf"]),
+        "RmtInf": remittance.or(reference.map(draft::remittance)),
+        "RtrInf": entry.returns.map(|of| reason(&mut draft, of)),
+        "AddtlTxInf": (!notes.is_empty()).then(|| notes.join(" ")),
+    });
+    draft.write(xml, "Entry", placed)
+}
+
+/// The first line of its text is the id of the payment that was returned.
+fn reason(draft: &mut Draft<'_>, of: ReturnOf) -> Value {
+    let (mut reason, mut lines) = (draft.reason(of), vec![json!(of.payment_id.to_string())]);
+    match reason["AddtlInf"].take() {
+        Value::Array(stated) => lines.extend(stated),
+        stated => lines.push(stated),
     }
-    entry.returns.iter().try_for_each(|of| {
-        xml.within(&["RtrInf"], |xml| {
-            xml.text(&["Rsn", "Cd"], &of.reason.to_string())?;
-            xml.text(&["AddtlInf"], &of.payment_id.to_string())
-        })
-    })
+    reason["AddtlInf"] = lines.into();
+    reason
 }

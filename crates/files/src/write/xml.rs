@@ -1,6 +1,9 @@
 //! Writes the elements of an ISO 20022 message.
 
-use std::io::{Result, Write};
+use std::{
+    io::{Error, Result, Write},
+    slice,
+};
 
 use jiff::Timestamp;
 use kestrel_api::escape_controls;
@@ -9,6 +12,7 @@ use quick_xml::{
     Writer,
     events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event},
 };
+use serde_json::Value;
 
 /// The most characters in an identifier.
 pub(super) const ID_CHARS_MAX: usize = 35;
@@ -19,8 +23,21 @@ impl<W: Write> Xml<W> {
     /// Writes a whole message, whose `body` follows its group header.
     pub(super) fn message(
         out: W,
-        [name, element]: [&str; 2],
+        names: [&str; 2],
         created: Timestamp,
+        body: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let id = format!("KESTREL-{}", created.as_nanosecond());
+        Self::message_with(out, names, &id, created, &Value::Null, body)
+    }
+
+    /// Likewise, with this `id` and with further elements in its `header`.
+    pub(super) fn message_with(
+        out: W,
+        [name, element]: [&str; 2],
+        id: &str,
+        created: Timestamp,
+        header: &Value,
         body: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let mut xml = Self(Writer::new_with_indent(out, b' ', 1));
@@ -31,8 +48,9 @@ impl<W: Write> Xml<W> {
         ))?;
         xml.within(&[element], |xml| {
             xml.within(&["GrpHdr"], |xml| {
-                xml.text(&["MsgId"], &format!("KESTREL-{}", created.as_nanosecond()))?;
-                xml.text(&["CreDtTm"], &format!("{created:.3}"))
+                xml.text(&["MsgId"], id)?;
+                xml.text(&["CreDtTm"], &format!("{created:.3}"))?;
+                xml.elements(header)
             })?;
             body(xml)
         })?;
@@ -57,15 +75,37 @@ impl<W: Write> Xml<W> {
         self.within(path, |xml| xml.0.write_event(Event::Text(BytesText::new(text))))
     }
 
-    /// Likewise, unless there is none.
+    /// Writes elements that have the form of [details](crate::details), and whose names and texts are valid.
+    pub(super) fn elements(&mut self, parent: &Value) -> Result<()> {
+        for (name, value) in parent.as_object().into_iter().flatten() {
+            if !name.starts_with(['@', '#']) {
+                let all = value.as_array().map_or(slice::from_ref(value), Vec::as_slice);
+                all.iter().try_for_each(|it| self.element(name, it))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn element(&mut self, name: &str, value: &Value) -> Result<()> {
+        let members = value.as_object().into_iter().flatten();
+        let attributes =
+            members.filter_map(|(name, it)| Some((name.strip_prefix('@')?, it.as_str()?)));
+        self.0.write_event(Event::Start(BytesStart::new(name).with_attributes(attributes)))?;
+        match value.as_str().or(value["#text"].as_str()) {
+            Some(text) => self.text(&[], text)?,
+            None => self.elements(value)?,
+        }
+        self.0.write_event(Event::End(BytesEnd::new(name)))
+    }
+
+    /// Writes text, unless there is none.
     pub(super) fn optional(&mut self, name: &str, text: Option<String>) -> Result<()> {
         text.map_or(Ok(()), |text| self.text(&[name], &text))
     }
 
-    /// Writes a member's identifier, unless it is absent or too long. Part of one would name something else.
+    /// Writes a member's [`identifier`], if it has one.
     pub(super) fn identifier(&mut self, name: &str, id: Option<&str>) -> Result<()> {
-        let id = id.map(printable).filter(|id| (1..=ID_CHARS_MAX).contains(&id.chars().count()));
-        self.optional(name, id)
+        self.optional(name, id.and_then(identifier))
     }
 
     /// Writes a sum as an amount and its direction.
@@ -79,6 +119,15 @@ impl<W: Write> Xml<W> {
 /// A member's text with `\uXXXX` for each character that XML cannot hold, or that would command a terminal.
 pub(super) fn printable(text: &str) -> String {
     escape_controls(text).replace('\u{fffe}', r"\ufffe").replace('\u{ffff}', r"\uffff")
+}
+
+/// A member's text as an identifier, unless it is too long. Part of one would name something else.
+pub(super) fn identifier(text: &str) -> Option<String> {
+    Some(printable(text)).filter(|id| (1..=ID_CHARS_MAX).contains(&id.chars().count()))
+}
+
+pub(super) fn time(of_ledger: kestrel_types::Timestamp) -> Result<Timestamp> {
+    Timestamp::from_microsecond(of_ledger.0.cast_signed()).map_err(Error::other)
 }
 
 /// The id as a UETR, which must be a UUID of version 4.

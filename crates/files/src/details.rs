@@ -1,0 +1,39 @@
+//! The form in which a payment's details hold an ISO 20022 transaction. `docs/files-details.md` specifies it.
+//!
+//! **The bytes must never change** for a given message, or its retry by a later release would be a conflict. So they
+//! follow from its elements alone, and from no schema.
+
+use serde_json::{Map, Value};
+
+/// The elements within one, by their names.
+pub(crate) type Elements = Map<String, Value>;
+
+/// The member that gives the form's version. It sorts first.
+const MARK: &str = "$iso20022";
+const VERSION: u64 = 1;
+/// What a sender may change when it sends a transaction again.
+const ENVELOPE: [&str; 5] = ["MsgId", "PmtInfId", "PmtId", "InitgPty", "AccptncDtTm"];
+
+/// Canonical JSON (RFC 8785).
+pub(crate) fn encode(mut elements: Elements) -> Vec<u8> {
+    elements.insert(MARK.into(), VERSION.into());
+    let mut all = Value::Object(elements);
+    all.sort_all_objects();
+    serde_json::to_vec(&all).expect("its keys are texts")
+}
+
+/// The elements, if the details have this form. Any payer can write them, so they may be of any shape.
+pub(crate) fn decode(details: &[u8]) -> Option<Elements> {
+    let mut elements: Elements = serde_json::from_slice(details).ok()?;
+    (elements.remove(MARK)? == VERSION).then_some(elements)
+}
+
+/// Whether two payments' details are of one transaction, perhaps in two messages.
+pub(crate) fn is_same(one: &[u8], other: &[u8]) -> bool {
+    let content = |details| {
+        let mut elements = decode(details)?;
+        elements.retain(|name, _| !ENVELOPE.contains(&name.as_str()));
+        Some(elements)
+    };
+    one == other || content(one).is_some_and(|it| Some(it) == content(other))
+}

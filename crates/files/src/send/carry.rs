@@ -1,0 +1,85 @@
+//! Fits each row's details and lifetime to the ledger, and refuses a file that has a row which cannot be sent whole.
+//!
+//! A row that is already recorded is never the reason, so that any file can be sent again for its outcomes.
+
+use kestrel_client::Error;
+use kestrel_types::{Details, RulesVersion};
+
+use super::{Run, SendError, Status, age};
+use crate::FileError;
+
+/// Why some payees lack the details that the file has for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// The ledger's rules have no details.
+    OldRules,
+    /// An earlier run paid without them.
+    EarlierRun,
+}
+
+impl Shortfall {
+    /// What the sender is told.
+    pub fn explanation(self) -> &'static str {
+        match self {
+            Self::OldRules => {
+                "the payees get only each reference: the parties and the other details need rules 4, which the \
+                 operator has not activated"
+            }
+            Self::EarlierRun => {
+                "an earlier run sent some transactions without their parties and other details, and the payees \
+                 got only those references"
+            }
+        }
+    }
+}
+
+impl Run<'_> {
+    /// Completes the operations. Returns whether the ledger takes such details as they have.
+    pub(super) async fn carry(&mut self) -> Result<bool, SendError> {
+        let items = &self.file.items;
+        if items.iter().all(|it| it.details.is_empty() && it.deadline.is_none()) {
+            return Ok(true);
+        }
+        let (newest, _) = self.client.header(None).await?;
+        let (takes_details, now) = (newest.next_rules >= RulesVersion::V4, age::time(newest.time));
+        let mut unfit = Vec::new();
+        for (at, (item, operation)) in items.iter().zip(&mut self.operations).enumerate() {
+            if let Some(deadline) = item.deadline {
+                let left_ms = deadline.duration_since(now).as_millis().clamp(1, u32::MAX.into());
+                *operation = item.payment(left_ms as u32).expect("only an offer has a deadline");
+                unfit.extend((deadline <= now).then(|| (at, format!(
+                    "its AccptncDtTm allowed this instant payment until {deadline:.0}, and it is now {now:.0}. To \
+                     offer it all the same, give --lifetime-ms"
+                ))));
+            }
+            if item.details.is_empty() {
+                continue;
+            } else if !takes_details {
+                // A message of 0.3.0's manual must go on being paid. CSV has details only if its sender chose to.
+                let why = "details need rules 4, which the operator has not activated. To pay without any, give \
+                           --without-details";
+                unfit.extend(self.file.is_csv().then(|| (at, why.into())));
+            } else if let Ok(details) = Details::new(item.details.clone()) {
+                *operation = operation.clone().with_details(details);
+            } else {
+                unfit.extend(item.check_details().err().map(|why| (at, why)));
+            }
+        }
+        let found = self.find_many(self.ids_of(unfit.iter().map(|(at, _)| *at)), false).await?;
+        for (at, why) in unfit.into_iter().filter(|(at, _)| !found.contains_key(at)) {
+            if self.find(items[at].id).await?.is_none() {
+                return Err(FileError::At(items[at].line, why).into());
+            }
+        }
+        Ok(takes_details || items.iter().all(|it| it.details.is_empty()))
+    }
+
+    /// Whether the first recorded row that has details was recorded without them. Later runs can only have added them.
+    pub(super) async fn lacks_details(&self, statuses: &[Status]) -> Result<bool, Error> {
+        let rows =
+            self.file.items.iter().zip(statuses).filter(|(item, _)| !item.details.is_empty());
+        let placed = rows.filter_map(|(item, status)| Some((status.place()?, item.id)));
+        let Some((_, id)) = placed.min() else { return Ok(false) };
+        Ok(self.find(id).await?.is_some_and(|it| it.operation.details().is_none()))
+    }
+}

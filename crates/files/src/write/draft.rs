@@ -1,0 +1,137 @@
+//! Puts one transaction of a message together from a payment's details and from what the ledger knows.
+
+use std::io::{Error, Result, Write};
+
+use kestrel_types::{AccountId, Amount, Currency, Details, MemberId, ReturnOf};
+use serde_json::{Value, json};
+
+use super::{
+    schema::Fitter,
+    xml::{Xml, printable},
+};
+use crate::{
+    Directory,
+    details::{self, Elements},
+};
+
+/// What is left of a payment's details to be placed.
+pub(super) struct Draft<'a> {
+    details: Option<&'a Details>,
+    elements: Elements,
+    fitter: Fitter,
+}
+
+impl<'a> Draft<'a> {
+    pub(super) fn of(details: Option<&'a Details>) -> Self {
+        let elements = details.and_then(|it| details::decode(it));
+        let fitter = Fitter { has_lost: details.is_some() && elements.is_none() };
+        Self { details, elements: elements.unwrap_or_default(), fitter }
+    }
+
+    /// Takes out the element at this path, or gives null.
+    pub(super) fn take(&mut self, path: &[&str]) -> Value {
+        fn take(elements: &mut Elements, path: &[&str]) -> Option<Value> {
+            let (name, rest) = path.split_first()?;
+            if rest.is_empty() {
+                return elements.remove(*name);
+            }
+            let parent = elements.get_mut(*name)?.as_object_mut()?;
+            let value = take(parent, rest);
+            if parent.is_empty() {
+                elements.remove(*name);
+            }
+            value
+        }
+        take(&mut self.elements, path).unwrap_or_default()
+    }
+
+    /// Likewise, but only what is valid as a `kind`.
+    pub(super) fn take_valid(&mut self, path: &[&str], kind: &str) -> Option<Value> {
+        let value = self.take(path);
+        self.fit(kind, value)
+    }
+
+    pub(super) fn fit(&mut self, kind: &str, value: Value) -> Option<Value> {
+        self.fitter.fit(kind, value)
+    }
+
+    /// Takes out an element of which the ledger has the `truth`, and gives that.
+    pub(super) fn overrule(&mut self, path: &[&str], truth: Value) -> Value {
+        let stated = self.take(path);
+        self.fitter.has_lost |= !stated.is_null() && stated != truth;
+        truth
+    }
+
+    pub(super) fn note_loss(&mut self, has_lost: bool) {
+        self.fitter.has_lost |= has_lost;
+    }
+
+    /// The reason of a return, with what the details say of it.
+    pub(super) fn reason(&mut self, of: ReturnOf) -> Value {
+        let code = json!({ "Cd": of.reason.to_string() });
+        json!({
+            "Orgtr": self.take(&["RtrRsnInf", "Orgtr"]),
+            "Rsn": self.overrule(&["RtrRsnInf", "Rsn"], code),
+            "AddtlInf": self.take(&["RtrRsnInf", "AddtlInf"]),
+        })
+    }
+
+    /// Moves each element that has no place yet to the one of its name, if that is free.
+    pub(super) fn place_rest(&mut self, placed: &mut Value) {
+        for (name, value) in std::mem::take(&mut self.elements) {
+            match placed.get(&name) {
+                Some(_) => self.fitter.has_lost = true,
+                None => placed[name] = value,
+            }
+        }
+    }
+
+    /// Writes the `placed` elements as a `kind`. If those lack anything of the details, all of them follow.
+    pub(super) fn write(
+        mut self,
+        xml: &mut Xml<impl Write>,
+        kind: &str,
+        placed: Value,
+    ) -> Result<()> {
+        let fitted = self.fitter.fit(kind, placed);
+        xml.elements(&fitted.ok_or_else(|| Error::other("ISO 20022 allows no amount so large"))?)?;
+        let is_whole = !self.fitter.has_lost && self.elements.is_empty();
+        let Some(details) = self.details.filter(|_| !is_whole) else { return Ok(()) };
+        let text = str::from_utf8(details).ok().filter(|it| printable(it) == *it);
+        let (name, content) =
+            text.map_or(("Hex", hex::encode(&**details)), |it| ("Text", it.into()));
+        let whole = json!({ "@xmlns": "urn:kestrel:details", name: content });
+        xml.elements(&json!({ "SplmtryData": { "Envlp": { "Details": whole } } }))
+    }
+}
+
+pub(super) fn amount(amount: Amount, currency: Currency) -> Value {
+    json!({ "@Ccy": currency.to_string(), "#text": currency.format_amount(amount.0) })
+}
+
+pub(super) fn account(account: AccountId, directory: &Directory) -> Value {
+    match directory.iban(account) {
+        Some(iban) => json!({ "Id": { "IBAN": iban } }),
+        None => json!({ "Id": { "Othr": { "Id": account.to_string() } } }),
+    }
+}
+
+pub(super) fn agent(member: MemberId) -> Value {
+    json!({ "FinInstnId": { "ClrSysMmbId": { "MmbId": member.to_string() } } })
+}
+
+/// A reference as remittance information, in lines that fit even where its characters are escaped.
+pub(super) fn remittance(reference: &str) -> Value {
+    const LINE_CHARS_MAX: usize = 140;
+    let characters = Vec::from_iter(printable(reference).chars());
+    json!({ "Ustrd": Vec::from_iter(characters.chunks(LINE_CHARS_MAX).map(String::from_iter)) })
+}
+
+pub(super) fn check_currency(currency: Currency) -> Result<()> {
+    match currency.is_iso_4217() {
+        true => Ok(()),
+        false => Err(Error::other(format!(
+            "ISO 4217 does not list {currency}, so its decimals are not known: `kestrel statement` gives minor units"
+        ))),
+    }
+}

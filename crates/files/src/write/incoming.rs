@@ -1,0 +1,227 @@
+//! The message that tells a bank of a payment to it: a pacs.008, or a pacs.004 for a return.
+//!
+//! The amount, the payment id, the date and the two members are the ledger's. All else is the payer's word.
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    io::{Result, Write},
+};
+
+use kestrel_client::{Client, Error, FeedEntry, FeedEvent, Freshness};
+use kestrel_types::{
+    AccountId, Currency, Details, EventKind, MemberId, Operation, PaymentId, Place, ReturnOf,
+    Timestamp, Transfer,
+};
+use serde_json::{Value, json};
+
+use super::{
+    draft::{self, Draft},
+    xml::{Xml, identifier, time, uetr, unhyphenated},
+};
+use crate::{Directory, ids};
+
+const UNKNOWN: &str = "NOTPROVIDED";
+
+/// An offer to the member, or money that reached it unasked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the feed's entries and events have the same")]
+pub struct Incoming {
+    pub place: Place,
+    /// Which of a linked request's transfers it is, from 0.
+    pub leg: u32,
+    pub time: Timestamp,
+    /// The paying member. The ledger names it only if the payment has an id.
+    pub payer: Option<MemberId>,
+    pub payee: MemberId,
+    pub id: Option<PaymentId>,
+    pub transfer: Transfer,
+    pub currency: Currency,
+    /// If it is an offer, which has paid nothing: how long it stays open.
+    pub lifetime_ms: Option<u32>,
+    pub returns: Option<ReturnOf>,
+    pub details: Option<Details>,
+}
+
+impl Incoming {
+    /// Those in a part of the member's feed, in their order. An accepted offer is not told a second time.
+    pub async fn among(
+        client: &Client,
+        entries: Vec<FeedEntry>,
+        events: Vec<FeedEvent>,
+    ) -> std::result::Result<Vec<Self>, Error> {
+        let (payee, mut currencies) = (client.identity().member, HashMap::<AccountId, _>::new());
+        let is_acceptance = |entry: &FeedEntry| {
+            entry
+                .sent
+                .as_ref()
+                .is_some_and(|it| matches!(it.request.operation, Operation::Accept { .. }))
+        };
+        let mut all = Vec::new();
+        for FeedEntry { place, time, received, .. } in
+            entries.into_iter().filter(|it| !is_acceptance(it))
+        {
+            for credit in received {
+                let Some(from) = credit.from else { continue };
+                let currency = match currencies.entry(credit.to) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => {
+                        *new.insert(client.balance(credit.to, Freshness::Session).await?.currency)
+                    }
+                };
+                let reference = credit.reference.map(Box::from);
+                all.push(Self {
+                    place,
+                    leg: credit.leg,
+                    time,
+                    payer: credit.payer,
+                    payee,
+                    id: credit.payment_id,
+                    transfer: Transfer { from, to: credit.to, amount: credit.amount, reference },
+                    currency,
+                    lifetime_ms: None,
+                    returns: credit.returns,
+                    details: credit.details,
+                });
+            }
+        }
+        for FeedEvent { place, time, event, details } in events {
+            if let EventKind::Offered { id, lifetime_ms } = event.kind
+                && event.payee == payee
+            {
+                all.push(Self {
+                    place,
+                    leg: 0,
+                    time,
+                    payer: Some(event.payer),
+                    payee,
+                    id: Some(id),
+                    transfer: event.payment().transfer,
+                    currency: event.currency,
+                    lifetime_ms: Some(lifetime_ms),
+                    returns: None,
+                    details,
+                });
+            }
+        }
+        all.sort_by_key(|it| (it.place, it.leg));
+        Ok(all)
+    }
+
+    /// Writes a pacs.008.001.08 or a pacs.004.001.10. The same payment always gives the same message.
+    pub fn write(&self, out: impl Write, directory: &Directory) -> Result<()> {
+        draft::check_currency(self.currency)?;
+        let (mut draft, recorded) = (Draft::of(self.details.as_ref()), time(self.time)?);
+        // Two payers may choose one MsgId, and one message may pay a bank twice.
+        let id = format!("KESTREL-{}", self.place_text().replace(':', "-"));
+        draft.take(&["MsgId"]);
+        draft.take(&["PmtInfId"]);
+        let (names, element, kind, mut placed) = match self.returns {
+            None => (
+                ["pacs.008.001.08", "FIToFICstmrCdtTrf"],
+                "CdtTrfTxInf",
+                "Transfer",
+                self.transfer(&mut draft, directory),
+            ),
+            Some(of) => (
+                ["pacs.004.001.10", "PmtRtr"],
+                "TxInf",
+                "Return",
+                self.payment_return(&mut draft, of),
+            ),
+        };
+        let settled =
+            self.lifetime_ms.is_none().then(|| json!({ "CdtDtTm": format!("{recorded:.3}") }));
+        for (name, truth) in [
+            ("IntrBkSttlmDt", json!(recorded.strftime("%F").to_string())),
+            ("SttlmTmIndctn", settled.into()),
+            ("InstgAgt", self.payer.map(draft::agent).into()),
+            ("InstdAgt", draft::agent(self.payee)),
+        ] {
+            placed[name] = draft.overrule(&[name], truth);
+        }
+        draft.place_rest(&mut placed);
+        let header = json!({ "NbOfTxs": "1", "SttlmInf": { "SttlmMtd": "CLRG" } });
+        Xml::message_with(out, names, &id, recorded, &header, |xml| {
+            xml.within(&[element], |xml| draft.write(xml, kind, placed))
+        })
+    }
+
+    /// `HEIGHT:INDEX:LEG`, which is its `AcctSvcrRef` in a statement unless it is an offer.
+    pub fn place_text(&self) -> String {
+        format!("{}:{}:{}", self.place.height, self.place.index, self.leg)
+    }
+
+    fn transfer(&self, draft: &mut Draft<'_>, directory: &Directory) -> Value {
+        let Transfer { from, to, amount, ref reference } = self.transfer;
+        let [transaction, uetr] = name(draft, [&["PmtId", "TxId"], &["PmtId", "UETR"]], self.id);
+        let stated = draft.take_valid(&["PmtId", "EndToEndId"], "35");
+        let reference =
+            reference.as_deref().filter(|it| stated.as_ref().is_none_or(|stated| stated != it));
+        let end_to_end = stated.or_else(|| Some(identifier(reference?)?.into()));
+        let ids = json!({
+            "InstrId": draft.take(&["PmtId", "InstrId"]),
+            "EndToEndId": end_to_end.unwrap_or(UNKNOWN.into()),
+            "TxId": transaction,
+            "UETR": uetr,
+            "ClrSysRef": draft.overrule(&["PmtId", "ClrSysRef"], self.clearing_reference()),
+        });
+        let mut placed = json!({ "PmtId": ids });
+        placed["IntrBkSttlmAmt"] =
+            draft.overrule(&["IntrBkSttlmAmt"], draft::amount(amount, self.currency));
+        let payer =
+            self.payer.map_or(json!({ "FinInstnId": { "Othr": { "Id": UNKNOWN } } }), draft::agent);
+        for (name, kind, otherwise) in [
+            ("ChrgBr", "Bearer", json!("SLEV")),
+            ("Dbtr", "Party", json!({ "Nm": UNKNOWN })),
+            ("DbtrAcct", "Account", draft::account(from, directory)),
+            ("DbtrAgt", "Agent", payer),
+            ("CdtrAgt", "Agent", draft::agent(self.payee)),
+            ("Cdtr", "Party", json!({ "Nm": UNKNOWN })),
+            ("CdtrAcct", "Account", draft::account(to, directory)),
+            ("RmtInf", "Remittance", reference.map(draft::remittance).into()),
+        ] {
+            placed[name] = draft.take_valid(&[name], kind).unwrap_or(otherwise);
+        }
+        placed
+    }
+
+    fn payment_return(&self, draft: &mut Draft<'_>, of: ReturnOf) -> Value {
+        let [transaction, uetr] =
+            name(draft, [&["OrgnlTxId"], &["OrgnlUETR"]], Some(of.payment_id));
+        let amount = draft::amount(self.transfer.amount, self.currency);
+        let reference = self.transfer.reference.as_deref().and_then(identifier);
+        let own = draft.take_valid(&["RtrId"], "35").or(reference.map(Value::from));
+        json!({
+            "RtrId": own.or(self.id.map(|it| unhyphenated(it).into())),
+            "OrgnlTxId": transaction,
+            "OrgnlUETR": uetr,
+            "RtrdIntrBkSttlmAmt": draft.overrule(&["RtrdIntrBkSttlmAmt"], amount),
+            "ClrSysRef": draft.overrule(&["ClrSysRef"], self.clearing_reference()),
+            "RtrRsnInf": draft.reason(of),
+        })
+    }
+
+    fn clearing_reference(&self) -> Value {
+        format!("{}:{}", self.place.height, self.place.index).into()
+    }
+}
+
+/// The `TxId` and the UETR. An answer or a return that repeats them must lead to the payment `id`, and to no other.
+fn name(
+    draft: &mut Draft<'_>,
+    [transaction, unique]: [&[&str]; 2],
+    id: Option<PaymentId>,
+) -> [Value; 2] {
+    let unique = draft.overrule(unique, id.and_then(uetr).into());
+    let leads_to_it = |it: &Value| {
+        it.as_str().and_then(identifier).is_some_and(|it| ids::of_transaction(&it) == id)
+    };
+    let stated = draft.take(transaction);
+    match id {
+        Some(id) if unique.is_null() && !leads_to_it(&stated) => {
+            draft.note_loss(!stated.is_null() && stated != UNKNOWN);
+            [unhyphenated(id).into(), unique]
+        }
+        _ => [stated, unique],
+    }
+}
