@@ -51,4 +51,9 @@ for release, reference in ("0.2.0", "E-2"), ("0.3.0", "E-3"), ("0.3.0", "NOTPROV
     copy = message(f"{reference}-2", "4.00", reference, reference + "-T", release == "0.3.0")
     twin = message(f"{reference}-3", "4.01", reference, reference + "-U")
     check(release, original, copy, twin, "--settle", "--settle")
+# Release 0.2.0 sent neither of these with a reference.
+for amount, text in ("3.00", tag("RmtInf/Strd/CdtrRefInf/Ref", "RF741")), ("2.00", ""):
+    forms = (f"S{amount}", amount), (f"S{amount}", amount), (f"T{amount}", amount.replace("00", "01"))
+    bills = (pain_001(name, 101, None, [credit(it, 202, rest=text)]) for name, it in forms)
+    check("0.2.0", *(it.replace("</PmtId>", tag("UETR", uuid.uuid4()) + "</PmtId>") for it in bills))
 verdict(*faults)

@@ -84,11 +84,15 @@ The obstacle was that a payment did not show who sent it, so a search would also
 | Read the newest 10,000 entries, as 0.3.0 did | A busy account hides the payment |
 | Compare amounts alone | A bank that also pays by program would need `--late` for nearly every file |
 | Claim each span of the feed that was found clean | Undated CSV would be faster, but a member with programs has no clean span. It was not built |
-| **Read back to the file's earliest date. Make each id again from the name, and compare amount and reference** | Chosen. No spelling is guessed. Up to 128 transactions with ids and references use the index of references, so an instant message reads only seconds of the feed |
+| **Read back to the file's dates. Make each id again from the name, and compare amount and reference** | Chosen. No spelling is guessed. Up to 128 transactions with ids and references use the index of references, so an instant message reads only seconds of the feed |
 
 Two existing cases broke the first version. A member on a line of 128 kbit/s could not read its own last file's 1,000 rows in time, so the gateway now sends only what went under client 0.
 And a new pain.001 with no reference was refused for an equal amount of that morning, so such a row counts only from its `CreDtTm`.
 
+A check by a second author found that 0.2.0 sent no reference in place of a structured one, and that a new UETR passed where there was no reference. Both are now refused.
+It also found a stall: undated CSV read the whole history, in 3.4 s after 500,000 payments, and a message with no reference its whole day. So only the time since the file was made is now read without a bound.
+
 What is left is a copy that nothing links to the payment: every id is new, and either all its dates are later than the payment, or its amount or reference differs too.
 With another `TxId` in the first message, or another name for it, the ledger would hold the same and the copy would be the next instalment. `redated_message_of_an_earlier_release_is_paid_again.py` shows it.
-One part of that is a cost and no impossibility: under its old name and later dates, a file of 0.2.0 whose every id has changed is sought before those dates only for a second, in which far more is read than the 10,000 entries of 0.3.0. Otherwise each new file would read the member's whole history.
+One part is a cost and no impossibility. A payment from before the copy was made is found by its `EndToEndId`, or else only within half a second of reading, which is at least 16 pages. Release 0.3.0 read 10,000 entries.
+Without that bound, a bank that pays 100 times a second under client 0 would wait six minutes for each message.

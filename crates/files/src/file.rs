@@ -70,6 +70,8 @@ pub(crate) struct Origin {
     pub(crate) sender: Option<MemberId>,
     /// The account that stands for the paying one in an id, if that is another.
     pub(crate) payer_in_id: Option<AccountId>,
+    /// Whether its reference is that of the structured remittance information.
+    pub(crate) is_reference_structured: bool,
     /// Whether a settlement account stands for its payer.
     pub(crate) is_payer_pooled: bool,
     /// Likewise for its payee.

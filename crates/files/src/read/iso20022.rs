@@ -251,6 +251,7 @@ impl<'a> Reader<'a> {
             id_without_uetr: by_transaction_id(&names).map(|(id, _)| id).filter(|it| *it != id),
             sender: from.member,
             payer_in_id: Some(from.account_in_id).filter(|it| *it != from.account),
+            is_reference_structured: structured.is_some(),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             is_original_vague: false,

@@ -13,7 +13,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use kestrel_api::Cursor;
 use kestrel_client::{Error, FeedEntry, Freshness, PaymentSearch};
-use kestrel_types::{AccountId, Amount, Height, Operation, Outcome, PaymentId, Place, Transfer};
+use kestrel_types::{
+    AccountId, Amount, Height, Operation, Outcome, PaymentId, Place, TEXT_BYTES_MAX, Transfer,
+};
 
 use super::{READS_MAX, Run, age, history::SEARCHED_MAX};
 use crate::{
@@ -25,8 +27,12 @@ use crate::{
 pub(super) const FILE_CLIENT: u64 = (1 << 53) - 3;
 /// The feed is read backwards in spans that grow from this one.
 const FIRST_SPAN_BLOCKS: u64 = 256;
-/// A corrected copy may have later dates, so the feed before those is read for this long too.
-const FURTHER: Duration = Duration::from_secs(1);
+/// A span from before the file was made is shortened once it has taken so many pages.
+const SPAN_PAGES_MAX: usize = 4;
+/// A copy may be made later than its payment, so the feed before that is read too: for this long, and for so many pages.
+/// Without a bound, each file of a busy member would read its whole day or its whole history.
+const FURTHER: Duration = Duration::from_millis(500);
+const FURTHER_PAGES_MIN: usize = 16;
 /// An id is made again with so many of the file's names for one account, and as many for one amount.
 const NAMES_MAX: usize = 32;
 
@@ -79,19 +85,28 @@ impl Run<'_> {
         if file.is_csv() && rows().all(|(item, _)| item.origin.source == IdSource::Unique) {
             return Ok(None);
         }
-        // An index finds the payments with a reference, so a busy bank's message need not read its whole day.
-        let is_indexed = !has_made_ids
-            && !file.is_csv()
-            && file.items.len() <= SEARCHED_MAX
-            && rows().all(|(_, operation)| search_for_like(operation).is_some());
-        if is_indexed && let Some(link) = self.search_index(&sought).await? {
+        // An index finds the payments with a reference however busy the member is. Many payments may share a text.
+        let references = file.items.iter().filter_map(|it| it.names.end_to_end.as_deref());
+        let mut references = Vec::from_iter(
+            references.filter(|it| *it != "NOTPROVIDED" && it.len() <= TEXT_BYTES_MAX),
+        );
+        if file.is_csv()
+            || file.items.len() > SEARCHED_MAX
+            || !matches!(file.items[0].action, Action::Pay { .. })
+        {
+            references.clear();
+        }
+        if let Some(link) = self.search_index(&sought, &references).await? {
             return Ok(Some(link));
         }
-        let from = if is_indexed { file.created } else { file.earliest };
+        let far_enough = match references.len() == file.items.len() {
+            _ if has_made_ids => None,
+            true => file.created,
+            false => file.earliest,
+        };
         let mut floor = self.since.height().next();
-        let further = if has_made_ids { FURTHER } else { Duration::ZERO };
         loop {
-            match self.search_feed(&sought, from, further, floor).await {
+            match self.search_feed(&sought, far_enough, floor).await {
                 // The floor has risen, and the file's `since` stops all that it sends unless it is newer.
                 Err(Error::TooOld) if floor < age::below_floor(self.client).await?.next() => {
                     floor = age::below_floor(self.client).await?.next();
@@ -106,9 +121,11 @@ impl Run<'_> {
         for (at, (item, operation)) in self.file.items.iter().zip(&self.operations).enumerate() {
             let origin = &item.origin;
             sought.rows.insert(item.id, at);
-            let has_transaction_id =
-                item.names.transaction.as_ref().is_some_and(|it| it != "NOTPROVIDED");
-            let is_vague = !has_transaction_id && matches!(gist(operation), Some(Gist::Payee(..)));
+            // Release 0.2.0 sent no reference in place of a structured one.
+            let bare = operation.transfers().first().filter(|_| origin.is_reference_structured);
+            sought.gists.extend(bare.map(|it| Gist::Payee(it.amount, it.to)));
+            let is_vague =
+                origin.source.is_made() && matches!(gist(operation), Some(Gist::Payee(..)));
             match (self.file.is_csv(), &origin.source) {
                 (false, _) if is_vague => sought.vague_gists.extend(gist(operation)),
                 (false, _) => sought.gists.extend(gist(operation)),
@@ -134,49 +151,66 @@ impl Run<'_> {
         sought
     }
 
-    /// Looks up the references of the rows.
-    async fn search_index(&self, sought: &Sought<'_>) -> Result<Option<Link>, Error> {
-        let links =
-            stream::iter(self.operations.iter().filter_map(search_for_like)).map(async |search| {
-                let search = search.sent_by(self.client.identity().member);
-                match Box::pin(self.client.find_payments(&search, Freshness::Session)).await {
-                    // The retained history has none.
-                    Err(Error::TooOld) => Ok(None),
-                    found => found.map(|it| it.entries.iter().find_map(|it| self.link(sought, it))),
-                }
-            });
+    async fn search_index(
+        &self,
+        sought: &Sought<'_>,
+        references: &[&str],
+    ) -> Result<Option<Link>, Error> {
+        let links = stream::iter(references).map(async |reference| {
+            let search =
+                PaymentSearch::by_reference(reference).sent_by(self.client.identity().member);
+            match Box::pin(self.client.find_payments(&search, Freshness::Session)).await {
+                // The retained history has none.
+                Err(Error::TooOld) => Ok(None),
+                found => found.map(|it| it.entries.iter().find_map(|it| self.link(sought, it))),
+            }
+        });
         let links: Vec<_> = links.buffered(READS_MAX).try_collect().await?;
         Ok(links.into_iter().flatten().next())
     }
 
-    /// Reads the member's feed back to `from`, and then for the time `further`. It is retained from `floor` on.
+    /// Reads the member's feed back to when the file was made, and [further](FURTHER) until that is `far_enough`. It is
+    /// retained from `floor` on.
     async fn search_feed(
         &self,
         sought: &Sought<'_>,
-        from: Option<Timestamp>,
-        further: Duration,
+        far_enough: Option<Timestamp>,
         floor: Height,
     ) -> Result<Option<Link>, Error> {
         let now = self.client.feed_from_now().await?.cursor();
-        let (mut end, mut span, mut stop) = (now.height, FIRST_SPAN_BLOCKS, None);
-        let has_time = |stop: Option<Instant>| stop.is_none_or(|it| Instant::now() < it);
-        while end > floor && has_time(stop) {
+        let (mut end, mut span) = (now.height, FIRST_SPAN_BLOCKS);
+        // When the reading passed the file's making, and how many pages it has taken since.
+        let mut further = self.file.created.is_none().then(|| (Instant::now(), 0));
+        while end > floor
+            && further
+                .is_none_or(|(began, pages)| pages < FURTHER_PAGES_MIN || began.elapsed() < FURTHER)
+        {
             let start = Height(end.0.saturating_sub(span)).max(floor);
+            let begins = Some(age::time_of(self.client, Some(start)).await?);
+            let is_older = further.is_some() || begins < self.file.created;
             // Only a cursor from a replica names its timeline.
-            let mut cursor = Cursor { height: start, ..now };
-            while cursor.height < end && has_time(stop) {
+            let (mut cursor, mut pages) = (Cursor { height: start, ..now }, 0);
+            // A span is read forwards, so a full one would use the time up on its oldest part.
+            while cursor.height < end
+                && !(is_older && pages == SPAN_PAGES_MAX && start.next() < end)
+            {
                 let entries;
                 (entries, cursor) =
                     Box::pin(self.client.sent_under(0, cursor, end.previous())).await?;
                 if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
                     return Ok(Some(link));
                 }
+                pages += 1;
             }
-            if stop.is_none() && start > floor {
-                let is_before = Some(age::time_of(self.client, Some(start)).await?) < from;
-                stop = is_before.then(|| Instant::now() + further);
+            if cursor.height < end {
+                span = (end.0 - start.0).div_ceil(8);
+                continue;
+            } else if begins < far_enough {
+                break;
+            } else if is_older {
+                further.get_or_insert((Instant::now(), 0)).1 += pages;
             }
-            (end, span) = (start, 4 * span);
+            (end, span) = (start, if pages > 1 && is_older { span } else { 4 * span });
         }
         Ok(None)
     }
@@ -245,12 +279,4 @@ fn loose_gists(transfer: &Transfer) -> [Gist<'_>; 2] {
 
 fn payee_keys(transfer: &Transfer) -> [Gist<'_>; 2] {
     [Gist::Amount(transfer.amount), Gist::Payee(Amount(0), transfer.to)]
-}
-
-/// A search that finds each payment with the gist of `operation`.
-fn search_for_like(operation: &Operation) -> Option<PaymentSearch> {
-    match gist(operation)? {
-        Gist::Reference(_, reference) => Some(PaymentSearch::by_reference(reference)),
-        _ => None,
-    }
 }
