@@ -72,11 +72,13 @@ async function submit(id: string, request: Request): Promise<void> {
 async function pay(): Promise<void> {
   for await (const line of createInterface({ input: process.stdin })) {
     if (!line.trim()) continue;
-    const words = /^(\S+) (\d+) (\d+) (\d+)(?: (.*))?$/s.exec(line.trim());
-    if (!words) throw new Error(`expected UUID FROM TO AMOUNT [REFERENCE]: ${line}`);
+    const [payment, text] = line.split(/\t(.*)/s);
+    const words = /^(\S+) (\d+) (\d+) (\d+)(?: (.*))?$/s.exec(payment.trim());
+    if (!words) throw new Error(`expected UUID FROM TO AMOUNT [REFERENCE], and any details after a tab: ${payment}`);
     const [, payment_id, from, to, amount, reference] = words;
+    const details = text ? Buffer.from(text).toString("hex") : undefined;
     const created_s = Math.floor(Date.now() / 1000);
-    await submit(payment_id, { payment_id, created_s, transfer: { from, to, amount, reference } });
+    await submit(payment_id, { payment_id, created_s, details, transfer: { from, to, amount, reference } });
   }
 }
 
@@ -87,9 +89,12 @@ async function accept(): Promise<void> {
     const query = { only_events: true, "cursor.height": cursor?.height, "cursor.index": cursor?.index };
     const page: Schemas["FeedPage"] = await call((api) => api.GET("/v1/feed", { params: { query } }));
     if (!cursor) console.log("waiting for offers");
-    for (const { event } of page.events ?? []) {
+    for (const { event, details } of page.events ?? []) {
       const { kind, payer, payment_id } = event;
-      if (kind === "offered" && payment_id) await submit(payment_id, { accept: { payer, payment_id } });
+      if (kind !== "offered" || !payment_id) continue;
+      // A bank would screen the parties here. They are the payer's own bytes, and must not command a terminal.
+      if (details) console.error(payment_id, "details", Buffer.from(details, "hex").toString().replace(/\p{C}/gu, "\ufffd"));
+      await submit(payment_id, { accept: { payer, payment_id } });
     }
     cursor = page.next;
   }

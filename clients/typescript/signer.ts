@@ -33,11 +33,18 @@ export class Signer {
   batch(request: Request, timeline: string): components["schemas"]["SubmitBatchRequest"] {
     const [client, seq] = ["0", "0"];
     const expires_s = String(Math.floor(Date.now() / 1000) + 300);
-    const stamp = hash(0, this.#salt, u64(client, seq), u8(0));
+    const stamp = this.#stamp(request, u64(client, seq));
     const group = hash(3, hash(1, stamp, ...encode(request)));
     const root = hash(4, this.#cluster, u64(timeline), this.#identity, u64(expires_s), group);
     const ed25519 = sign(null, Buffer.concat([Buffer.from("kestrel batch 1"), root]), this.#key).toString("hex");
     return { client, requests: [request], timeline, signature: { expires_s, ed25519 } };
+  }
+
+  /** Details are signed through the stamp, so that a receipt can leave them out. */
+  #stamp({ details, payment_id }: Request, numbers: Uint8Array): Uint8Array {
+    if (!details) return hash(0, this.#salt, numbers, u8(0));
+    const salt = hash(5, this.#salt, numbers, payment_id ? uuid(payment_id) : new Uint8Array(16));
+    return hash(6, salt, createHash("sha256").update(hex(details)).digest());
   }
 }
 

@@ -15,7 +15,8 @@ export async function lookUp(query, newest) {
   }
 }
 
-const showAt = async ({ height, index }) => show(await ask(`v1/receipts/${height}/${index}`), height, index);
+const showAt = async ({ height, index }) =>
+  show(await ask(`v1/receipts/${height}/${index}?with_details=true`), height, index);
 
 /** Each member has ids of its own, and an offer has its end too, so an id can have several receipts. */
 async function showPayments(id) {
@@ -69,6 +70,7 @@ function show(receipt, height, index) {
   const rows = {
     Outcome: [element("b", tone, outcome), place],
     Request: describe(receipt).map((line) => element("div", "", line)),
+    ...(request?.details && { Details: [element("span", "mono", detailsText(request.details))] }),
     "Sent by": [request ? `member ${receipt.member}, client ${receipt.client}, number ${request.seq}` : `an event of member ${receipt.member}`],
     "Signed by": [`replicas ${signers.join(", ")}, in term ${finality.header.term} (not checked here)`],
     "Merkle root": [element("span", "mono", finality.header.requests_root.slice(0, 48), "…")],
@@ -80,7 +82,7 @@ function show(receipt, height, index) {
   const whole = element(
     "details",
     "",
-    element("summary", "", "The receipt, for kestrel verify"),
+    element("summary", "", `The receipt${request?.details ? " with its details" : ""}, for kestrel verify`),
     element("pre", "mono", wholeText(receipt)),
   );
   return element("div", "", element("dl", "", ...cells), whole);
@@ -119,6 +121,16 @@ function describe({ request, event, legs, currency }) {
   if (hold) return [`hold ${hold.id}, for ${count(hold.lifetime_ms)} ms: ${payment(hold.transfer, currency)}`];
   if (confirm) return [`confirm hold ${confirm.id}: ${payment(confirm.transfer, currency)}`];
   return [release ? `release hold ${release.id}` : `${quote(admin)}${currency ? `, in${units(currency)}` : ""}`];
+}
+
+/** Details are their payer's own bytes: quoted if they are text, and else in hexadecimal. */
+function detailsText(digits) {
+  const bytes = Uint8Array.from(digits.match(/../g), (pair) => parseInt(pair, 16));
+  try {
+    return quote(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes));
+  } catch {
+    return digits;
+  }
 }
 
 /** Still JSON, but with no character of a payer's that could hide or reorder the text around it. */

@@ -188,7 +188,10 @@ class Client(Reports):
     def submit_batch(
         self, client: int, requests: Sequence[tuple[int, Operation]], *, timeline: int | None = None
     ) -> list[Decision | errors.KestrelError]:
-        """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
+        """Sends up to 1,024 numbered operations in one round trip, and gives each one's result.
+
+        They are executed in order and in one block, unless their details exceed 512 KiB.
+        """
         return self._send(client, [model.wire_request(*it) for it in requests], timeline)
 
     def pay(
@@ -266,11 +269,11 @@ class Client(Reports):
         Any process of the member may call it again, and is told how and where the offer ended.
         If the ledger knows no such offer, it raises `Unknown` at once.
         """
-        return self._answer(Accept(payer, str(payment_id)))
+        return self._answer(Accept(payer, payment_id))
 
     def reject(self, payer: int, payment_id: str | uuid.UUID, reason: str) -> Decision:
         """Likewise rejects one. `reason` is an ISO 20022 status reason code, such as `AC04`."""
-        return self._answer(Reject(payer, str(payment_id), reason))
+        return self._answer(Reject(payer, payment_id, reason))
 
     def answer_batch(
         self, answers: Sequence[Accept | Reject]
@@ -505,10 +508,15 @@ class Client(Reports):
                 time.sleep(ROUND_PAUSE_S)
         return self.profile
 
-    def receipt(self, place: Place) -> Receipt:
-        """The receipt of the request at `place`, checked against the profile's keys."""
+    def receipt(self, place: Place, *, with_details: bool = False) -> Receipt:
+        """The receipt of the request at `place`, checked against the profile's keys.
+
+        Only `with_details` does it prove the payment's details, and show them to whoever gets it.
+        """
         request = ledger_pb2.GetReceiptRequest(
-            height=whole(place.height), index=whole(place.position)
+            height=whole(place.height),
+            index=whole(place.position),
+            with_details=with_details or None,
         )
         wire = self._read("Ledger/GetReceipt", request, proof_pb2.Receipt)
         receipt = Receipt(wire, self._profile_for(wire.finality))
@@ -537,6 +545,7 @@ class Client(Reports):
         from_time_us: int | None = None,
         to_time_us: int | None = None,
         limit: int = 100,
+        with_details: bool = False,
         freshness: Freshness = "session",
     ) -> Iterator[Statement]:
         """The pages of an account's statement. `to_height` is included, `to_time_us` is not."""
@@ -547,6 +556,7 @@ class Client(Reports):
             from_time_us=from_time_us,
             to_time_us=to_time_us,
             limit=limit,
+            with_details=with_details or None,
             token=self._token_for(freshness),
         )
         interim = False

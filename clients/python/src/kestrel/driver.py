@@ -22,7 +22,7 @@ from .directory import Directory
 from .grace import Grace, RecentGrace
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
-from .outbox import Batch, End, Outbox, Sign
+from .outbox import Batch, End, Outbox, Sign, in_batches
 from .profile import Profile
 from .route import CONNECTING, HANG_UP_MIN_S, NOT_SERVING, Action, Replica, Route, Stream
 from .since import NO_SINCE, Since
@@ -207,10 +207,10 @@ class Driver:
     ) -> list[End]:
         """Sends requests until each has an end: as one batch, or as several of `batch_size`.
 
+        Over 512 KiB of details take several too.
         Each batch has `deadline_s` from the end of the one before, as if they were sent in turn.
         """
-        size = batch_size or max(len(requests), 1)
-        parts = [requests[first : first + size] for first in range(0, len(requests), size)]
+        parts = in_batches(requests, batch_size or len(requests))
         return shielded(
             lambda whole: self._submit(
                 client, parts, timeline, after_height, since, whole, deadline_s

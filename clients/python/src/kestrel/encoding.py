@@ -49,6 +49,10 @@ def _text(text: str) -> bytes:
     return u64(len(text.encode())) + text.encode()
 
 
+def _uuid(id: str | uuid.UUID) -> bytes:
+    return uuid.UUID(str(id)).bytes
+
+
 def _days(text: str) -> bytes:
     """A business date, which is encoded as the days since 1970-01-01."""
     require(re.fullmatch("[0-9]{4}-[0-9]{2}-[0-9]{2}", text), "a date is written as 2027-01-31")
@@ -88,12 +92,12 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
         case Offer(transfer, lifetime_ms):
             leaf += bytes([56]) + u64(lifetime_ms) + transfer_bytes(transfer)
         case Accept(payer, payment_id):
-            leaf += bytes([57]) + u64(payer) + uuid.UUID(payment_id).bytes
+            leaf += bytes([57]) + u64(payer) + _uuid(payment_id)
         case Reject(payer, payment_id, reason):
-            leaf += bytes([58]) + u64(payer) + uuid.UUID(payment_id).bytes + reason.encode()
+            leaf += bytes([58]) + u64(payer) + _uuid(payment_id) + reason.encode()
         case Return(transfer, payer, payment_id, reason):
-            require(re.fullmatch(UUID, payment_id), "a payment id is a UUID in lower case")
-            leaf += bytes([110]) + u64(payer) + uuid.UUID(payment_id).bytes
+            require(re.fullmatch(UUID, str(payment_id)), "a payment id is a UUID in lower case")
+            leaf += bytes([110]) + u64(payer) + _uuid(payment_id)
             leaf += sized(reason.encode(), 4) + transfer_bytes(transfer)
         case Withdraw(account, amount, reference):
             leaf += bytes([62]) + u64(account, amount) + _text(reference)

@@ -2,8 +2,9 @@
 
 import functools
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import accumulate, pairwise
 
 from .errors import KestrelError
 from .model import FeedEntry, Place, Transfer, feed_entry, hyphenated, read_transfer
@@ -16,7 +17,8 @@ class Event:
 
     `kind` is `offered`, `accepted`, `rejected`, `expired` or `cancelled` for an offer, which
     `payment_id` names. It is `hold_expired` for the hold that `hold` names, or `withdrawn`.
-    `payer` and `payee` are members. Only `offered` has a lifetime, and only `rejected` a reason.
+    `payer` and `payee` are members. Only `offered` has a lifetime and the transfer's details,
+    and only `rejected` a reason.
     """
 
     place: Place
@@ -56,13 +58,13 @@ def _kind(number: int) -> str:
     return str(known.name).removeprefix("EVENT_KIND_").lower()
 
 
-def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
+def event(wire: operation_pb2.Event, place: Place, time_us: int, details: bytes = b"") -> Event:
     return Event(
         place,
         time_us,
         _kind(wire.kind),
         wire.payer,
-        read_transfer(wire.transfer),
+        read_transfer(wire.transfer, details),
         wire.currency,
         hold=wire.hold if wire.HasField("hold") else None,
         payee=wire.payee if wire.HasField("payee") else None,
@@ -70,6 +72,10 @@ def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
         lifetime_ms=wire.lifetime_ms or None,
         reason=wire.reason or None,
     )
+
+
+def _split(data: bytes, lengths: Iterable[int]) -> Iterator[bytes]:
+    return (data[start:end] for start, end in pairwise(accumulate(lengths, initial=0)))
 
 
 def _events_of(it: ledger_pb2.EventColumns) -> Iterator[Event]:
@@ -88,13 +94,16 @@ def _events_of(it: ledger_pb2.EventColumns) -> Iterator[Event]:
     )
     currencies, references, digits = it.currencies, it.references.encode(), it.payment_ids.hex()
     lifetimes, reasons, start = iter(it.lifetime_ms), iter(re.findall("....", it.reasons)), 0
+    details = _split(it.details, it.details_lengths)
     for nth, (block, index, kind, payer, payee, source, to, amount, length) in enumerate(rows):
+        reference = references[start : start + length].decode()
+        own = next(details, b"") if kind == "offered" else b""
         yield Event(
             Place(block[0], index),
             block[1],
             kind,
             payer,
-            Transfer(source, to, amount, references[start : start + length].decode()),
+            Transfer(source, to, amount, reference, own),
             currencies[3 * nth : 3 * nth + 3],
             payee=payee,
             payment_id=hyphenated(digits[32 * nth : 32 * nth + 32]),
@@ -105,6 +114,8 @@ def _events_of(it: ledger_pb2.EventColumns) -> Iterator[Event]:
 
 
 def feed_page(page: ledger_pb2.FeedPage) -> FeedPage:
-    events = [event(it.event, Place(it.height, it.index), it.time_us) for it in page.events]
+    events = [
+        event(it.event, Place(it.height, it.index), it.time_us, it.details) for it in page.events
+    ]
     events += _events_of(page.event_columns)
     return FeedPage([feed_entry(entry) for entry in page.entries], events)

@@ -2,7 +2,7 @@
 
 import operator
 import uuid
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -22,16 +22,22 @@ CHANGED_NOTHING = (
     operation_pb2.VERDICT_NOT_PERMITTED,
     operation_pb2.VERDICT_MISTIMED,
 )
+TAKES_DETAILS = "only a transfer, an offer or a return has details"
 
 
 @dataclass(frozen=True)
 class Transfer:
-    """A movement of money between two accounts of one currency."""
+    """A movement of money between two accounts of one currency.
+
+    `details` are up to 2,048 bytes for the payee, such as the parties. A transfer by itself, an
+    offer or a return may have them. They name a bank's customers, so its `repr` leaves them out.
+    """
 
     payer: int
     payee: int
     amount: int
     reference: str = ""
+    details: bytes = field(default=b"", repr=False)
 
 
 @dataclass(frozen=True)
@@ -87,7 +93,7 @@ class Accept:
     """Settles the offer that the member `payer` made under `payment_id`."""
 
     payer: int
-    payment_id: str
+    payment_id: str | uuid.UUID
 
 
 @dataclass(frozen=True)
@@ -95,7 +101,7 @@ class Reject:
     """Ends an offer unpaid. `reason` is an ISO 20022 status reason code, such as `AC04`."""
 
     payer: int
-    payment_id: str
+    payment_id: str | uuid.UUID
     reason: str
 
 
@@ -109,7 +115,7 @@ class Return:
 
     transfer: Transfer
     payer: int
-    payment_id: str
+    payment_id: str | uuid.UUID
     reason: str
 
 
@@ -257,7 +263,10 @@ class Member:
 
 @dataclass(frozen=True)
 class Entry:
-    """One change to a balance. Money that was issued or withdrawn has no counterparty."""
+    """One change to a balance. Money that was issued or withdrawn has no counterparty.
+
+    It has its `details` if they were asked for. They are `None` if its offer is past retention.
+    """
 
     place: Place
     leg: int
@@ -268,6 +277,7 @@ class Entry:
     reference: str
     payment_id: str | None = None
     returns: ReturnOf | None = None
+    details: bytes | None = field(default=b"", repr=False)
 
 
 @dataclass(frozen=True)
@@ -301,13 +311,17 @@ class Credit:
     returns: ReturnOf | None = None
     # The owner of the account `payer`, if the payment has an id.
     paying_member: int | None = None
+    # Those of an offer came with its event `offered`.
+    details: bytes = field(default=b"", repr=False)
 
-    def returning(self, reason: str, amount: int | None = None, reference: str = "") -> Return:
+    def returning(
+        self, reason: str, amount: int | None = None, reference: str = "", details: bytes = b""
+    ) -> Return:
         """The return of `amount` of this payment, or of all of it."""
         if self.returns or not (self.payment_id and self.payer) or self.paying_member is None:
             raise Invalid("only a payment that has an id, and is no return, can be returned")
         back = Transfer(
-            self.payee, self.payer, self.amount if amount is None else amount, reference
+            self.payee, self.payer, self.amount if amount is None else amount, reference, details
         )
         return Return(back, self.paying_member, self.payment_id, reason)
 
@@ -366,8 +380,20 @@ def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:
     return wire
 
 
-def read_transfer(wire: operation_pb2.Transfer) -> Transfer:
-    return Transfer(getattr(wire, "from"), wire.to, wire.amount, wire.reference)
+def _wire_part(transfer: Transfer) -> operation_pb2.Transfer:
+    """A transfer within an operation that can carry no details."""
+    if transfer.details:
+        raise Invalid(TAKES_DETAILS)
+    return _wire_transfer(transfer)
+
+
+def _put_details(request: operation_pb2.Request, transfer: Transfer) -> None:
+    if transfer.details:
+        request.details = transfer.details
+
+
+def read_transfer(wire: operation_pb2.Transfer, details: bytes = b"") -> Transfer:
+    return Transfer(getattr(wire, "from"), wire.to, wire.amount, wire.reference, details)
 
 
 def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
@@ -375,28 +401,32 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
     match operation:
         case Transfer():
             request.transfer.CopyFrom(_wire_transfer(operation))
+            _put_details(request, operation)
         case Linked(transfers):
-            request.linked.CopyFrom(operation_pb2.Linked(transfers=map(_wire_transfer, transfers)))
+            request.linked.CopyFrom(operation_pb2.Linked(transfers=map(_wire_part, transfers)))
         case Hold(id, transfer, lifetime_ms):
             request.hold.id, request.hold.lifetime_ms = whole(id), whole(lifetime_ms)
-            request.hold.transfer.CopyFrom(_wire_transfer(transfer))
+            request.hold.transfer.CopyFrom(_wire_part(transfer))
         case Confirm(id, transfer):
             request.confirm.id = whole(id)
-            request.confirm.transfer.CopyFrom(_wire_transfer(transfer))
+            request.confirm.transfer.CopyFrom(_wire_part(transfer))
         case Release(id):
             request.release.id = whole(id)
         case Offer(transfer, lifetime_ms):
             request.offer.lifetime_ms = whole(lifetime_ms)
             request.offer.transfer.CopyFrom(_wire_transfer(transfer))
+            _put_details(request, transfer)
         case Accept(payer, payment_id):
-            request.accept.payer, request.accept.payment_id = whole(payer), payment_id
+            request.accept.payer, request.accept.payment_id = whole(payer), str(payment_id)
         case Reject(payer, payment_id, reason):
-            request.reject.payer, request.reject.payment_id = whole(payer), payment_id
+            request.reject.payer, request.reject.payment_id = whole(payer), str(payment_id)
             request.reject.reason = reason
         case Return(transfer, payer, payment_id, reason):
             it = request.return_payment
-            it.payer, it.payment_id, it.reason = whole(payer), str(uuid.UUID(payment_id)), reason
+            it.payer, it.reason = whole(payer), reason
+            it.payment_id = str(uuid.UUID(str(payment_id)))
             it.transfer.CopyFrom(_wire_transfer(transfer))
+            _put_details(request, transfer)
         case InCurrency(currency, inner):
             request = wire_request(seq, inner)
             request.currency = currency
@@ -416,6 +446,8 @@ def wire_payment(id: str | uuid.UUID, operation: Operation, seq: int = 0) -> ope
 
 def operation(request: operation_pb2.Request) -> Operation:
     inner = _unstated(request)
+    if request.details and not isinstance(inner, Transfer | Offer | Return):
+        raise Invalid(TAKES_DETAILS)
     if not request.HasField("currency"):
         return inner
     if not isinstance(inner, Transfer | Offer | Return):
@@ -426,7 +458,7 @@ def operation(request: operation_pb2.Request) -> Operation:
 def _unstated(request: operation_pb2.Request) -> Operation:
     match request.WhichOneof("operation"):
         case "transfer":
-            return read_transfer(request.transfer)
+            return read_transfer(request.transfer, request.details)
         case "linked":
             return Linked(tuple(map(read_transfer, request.linked.transfers)))
         case "hold":
@@ -438,14 +470,16 @@ def _unstated(request: operation_pb2.Request) -> Operation:
         case "release":
             return Release(request.release.id)
         case "offer":
-            return Offer(read_transfer(request.offer.transfer), request.offer.lifetime_ms)
+            transfer = read_transfer(request.offer.transfer, request.details)
+            return Offer(transfer, request.offer.lifetime_ms)
         case "accept":
             return Accept(request.accept.payer, request.accept.payment_id)
         case "reject":
             return Reject(request.reject.payer, request.reject.payment_id, request.reject.reason)
         case "return_payment":
             back = request.return_payment
-            return Return(read_transfer(back.transfer), back.payer, back.payment_id, back.reason)
+            transfer = read_transfer(back.transfer, request.details)
+            return Return(transfer, back.payer, back.payment_id, back.reason)
         case "withdraw":
             it = request.withdraw
             return Withdraw(it.account, it.amount, it.reference)
@@ -518,7 +552,7 @@ def _returns(wire: ledger_pb2.StatementEntry | ledger_pb2.Credit) -> ReturnOf | 
 def _credit(it: ledger_pb2.Credit) -> Credit:
     moved = getattr(it, "from") or None, it.to, it.amount, it.reference
     member = it.payer if it.HasField("payer") else None
-    return Credit(it.leg, *moved, it.payment_id or None, _returns(it), member)
+    return Credit(it.leg, *moved, it.payment_id or None, _returns(it), member, it.details)
 
 
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:
@@ -534,6 +568,7 @@ def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement
             e.reference,
             e.payment_id or None,
             _returns(e),
+            None if e.details_unknown else e.details,
         )
 
     following = Place(page.next.height, page.next.index) if page.HasField("next") else None

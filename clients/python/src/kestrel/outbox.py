@@ -16,6 +16,10 @@ from .v1 import ledger_pb2, operation_pb2, problem_pb2
 from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
 
 MESSAGE_BYTES_MAX = 2 << 20
+# The most bytes of details in one batch, and in one message.
+BATCH_DETAILS_BYTES_MAX = 512 << 10
+# Each so many bytes of details count as one more transfer against the credit.
+TRANSFER_BYTES = 256
 # More than a batch's id, its client number, its timeline, its signature and its framing take.
 BATCH_OVERHEAD_BYTES = 128
 # Retries, or so many requests, wait at most this long, whatever interval the gateway asks for.
@@ -29,6 +33,7 @@ NO_OFFER = (
     "If one is made, an attempt that is still on its way may end it"
 )
 SECOND_LEDGER = "the replica serves a timeline from before the last recovery"
+NO_DETAILS = "details need rules 4, and this replica runs a release that would ignore them"
 DENIALS = (operation_pb2.VERDICT_FORGED, operation_pb2.VERDICT_NOT_PERMITTED)
 
 End = Answer | errors.KestrelError
@@ -58,6 +63,7 @@ class Batch:
     id: int = 0
     transfers: int = 0
     size_bytes: int = 0
+    details_bytes: int = 0
     # The replica that is expected to answer it.
     held_by: Replica | None = None
     # When it may be sent again. None until it has been sent.
@@ -92,12 +98,17 @@ class Outbox:
         # It would end the stream, and with it the calls of other threads.
         if batch.size_bytes > MESSAGE_BYTES_MAX:
             self.fail(batch, errors.Invalid("a batch holds at most 2 MiB"))
+        elif batch.details_bytes > BATCH_DETAILS_BYTES_MAX:
+            self.fail(batch, errors.Invalid("a batch holds at most 512 KiB of details"))
         return batch
 
     def _insert(self, batch: Batch) -> None:
         requests = batch.requests.values()
         batch.id = next(self._ids)
         batch.transfers = sum(max(len(request.linked.transfers), 1) for request in requests)
+        details = [len(request.details) for request in requests if request.HasField("details")]
+        batch.details_bytes = sum(details)
+        batch.transfers += sum(length // TRANSFER_BYTES for length in details)
         batch.size_bytes = (
             BATCH_OVERHEAD_BYTES
             + ledger_pb2.Batch(
@@ -147,10 +158,19 @@ class Outbox:
         # What waits for its retry counts too, or each refusal would make room for the next.
         unanswered = given_up + sum(batch.transfers for batch in begun)
         message, room = ledger_pb2.SubmitRequest(), MESSAGE_BYTES_MAX
+        details_room = BATCH_DETAILS_BYTES_MAX
         for batch in due + new:
             is_new = batch.retry_at is None
             if (unanswered if is_new else held) >= gateway.credit or batch.size_bytes > room:
                 break
+            if batch.details_bytes:
+                if gateway.takes_details is None or batch.details_bytes > details_room:
+                    break
+                if not gateway.takes_details:
+                    is_open = batch.is_repeat
+                    self.fail(batch, (_repeat_failed if is_open else errors.Invalid)(NO_DETAILS))
+                    continue
+                details_room -= batch.details_bytes
             if is_new:
                 unanswered += batch.transfers
                 batch.sent_in = timeline if batch.timeline is None else batch.timeline
@@ -242,6 +262,18 @@ class Outbox:
             self._insert(batch)
         else:
             batch.is_done.set()
+
+
+def in_batches(requests: Sequence[Request], size: int) -> list[Sequence[Request]]:
+    """Cuts them into as few batches of at most `size` as their details allow."""
+    starts, room = list[int](), 0
+    for nth, request in enumerate(requests):
+        length = len(request.details)
+        if not starts or nth - starts[-1] == size or length > room:
+            starts.append(nth)
+            room = BATCH_DETAILS_BYTES_MAX
+        room -= length
+    return [requests[start:end] for start, end in itertools.pairwise([*starts, len(requests)])]
 
 
 def _repeat_failed(why: str) -> errors.Unknown:

@@ -3,6 +3,7 @@
 This follows docs/receipts.md, and shares no code with the replicas.
 """
 
+import hashlib
 import re
 import struct
 from dataclasses import dataclass
@@ -54,6 +55,7 @@ from .model import (
 )
 from .profile import Profile
 from .v1 import proof_pb2
+from .validity import DETAILS_BYTES_MAX
 
 ARITY = 4
 BLIND_BYTES, LEAF_BYTES = 16, 128
@@ -81,7 +83,7 @@ class Receipt:
 
     `fact` is what it proves. `numbers` are the sender's client and sequence numbers, which only the
     sender and the operator are shown. `signed_by` is the sender's key, or `None` if the receipt
-    shows no signature.
+    shows no signature. The transfer in `fact` has details only if the receipt proves them.
     """
 
     def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
@@ -205,7 +207,12 @@ def _stated_currency(wire: proof_pb2.Receipt | proof_pb2.Leg) -> bytes:
 def _leaf_head(wire: proof_pb2.Receipt) -> bytes:
     require(wire.refusal <= 256, "the refusal is unknown")
     outcome = bytes([1, wire.refusal - 1] if wire.refusal else [0, 0])
-    return _seal(wire) + outcome + u64(wire.member)
+    seal = _seal(wire)
+    if wire.request.HasField("details"):
+        details = wire.request.details
+        require(1 <= len(details) <= DETAILS_BYTES_MAX, "details have from 1 to 2,048 bytes")
+        seal = domain_hash("details", seal + hashlib.sha256(details).digest())
+    return seal + outcome + u64(wire.member)
 
 
 def _event_fact(event: events.Event) -> Fact:
@@ -260,7 +267,9 @@ def _signer(wire: proof_pb2.Receipt) -> Signer:
     leaves, groups = list(it.leaves), list(it.groups)
     fits = place <= len(leaves) < signed.GROUP_LEAVES and group <= len(groups)
     require(fits and len(it.legs) == len(wire.legs), "the signed tree has another shape")
-    leaves.insert(place, signed.leaf(it.stamp, _signed_operation(wire)))
+    details = wire.request.details
+    stamp = signed.details_stamp(it.stamp, details) if details else it.stamp
+    leaves.insert(place, signed.leaf(stamp, _signed_operation(wire)))
     groups[group:group] = signed.groups(leaves)
     scope = it.timeline, wire.member, it.key, it.signature.expires_s
     try:

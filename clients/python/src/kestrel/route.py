@@ -69,6 +69,8 @@ class Replica:
     is_listed: bool = True
     credit: int = 1
     send_interval_s: float = 0.0
+    # Whether it can read a payment's details. None until its pong on this connection has said.
+    takes_details: bool | None = None
     # Others are preferred until then. Infinite from when it fails in use until it serves again.
     probation_until: float = -math.inf
     probation_since: float = -math.inf
@@ -101,6 +103,7 @@ class Replica:
     def close(self, now: float, trouble: str | None) -> None:
         self.stream, self.trouble, self.quiet_since = Stream.CLOSED, trouble, now
         self.batches_owed, self.pinged_at, self.second_look_at = 0, None, None
+        self.takes_details = None
         if trouble:
             self.redial_pause_s = min(max(2 * self.redial_pause_s, REDIAL_MIN_S), REDIAL_MAX_S)
 
@@ -188,6 +191,8 @@ class Route:
         for other in self.replicas if is_passed_over else []:
             if now < other.probation_until < math.inf:
                 other.probation_until = now + PROBATION_S
+        if response.HasField("pong"):
+            replica.takes_details = response.takes_details
         if response.HasField("pong") and replica.pinged_at is not None:
             replica.round_trips.append(now - replica.pinged_at)
             replica.pinged_at, replica.measured_at = None, now

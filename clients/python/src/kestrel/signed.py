@@ -16,6 +16,16 @@ def stamp(salt: bytes, client: int, seq: int, part: int) -> bytes:
     return _hash(0, salt, struct.pack("<QQB", client, seq, part))
 
 
+def details_salt(salt: bytes, client: int, seq: int, payment_id: bytes) -> bytes:
+    """Blinds a request that has details. `payment_id` is 16 zeros if it has none."""
+    return _hash(5, salt, struct.pack("<QQ", client, seq), payment_id)
+
+
+def details_stamp(details_salt: bytes, details: bytes) -> bytes:
+    """Takes the place of that request's stamp."""
+    return _hash(6, details_salt, hashlib.sha256(details).digest())
+
+
 def leaf(stamp: bytes, operation: bytes) -> bytes:
     return _hash(1, stamp, operation)
 

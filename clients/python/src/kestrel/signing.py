@@ -61,6 +61,11 @@ class MemberKey:
         def stamp(part: int) -> bytes:
             return signed.stamp(self._salt, client, request.seq, part)
 
+        if request.details:
+            id = bytes.fromhex(request.payment_id.replace("-", "")) or bytes(16)
+            salt = signed.details_salt(self._salt, client, request.seq, id)
+            operation = operation_bytes(request, [])
+            return signed.leaf(signed.details_stamp(salt, request.details), operation)
         transfers = (transfer_bytes(model.read_transfer(it)) for it in request.linked.transfers)
         legs = [signed.leg(stamp(part), it) for part, it in enumerate(transfers, 1)]
         return signed.leaf(stamp(0), operation_bytes(request, legs))

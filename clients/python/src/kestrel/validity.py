@@ -11,6 +11,7 @@ from .errors import KestrelError
 from .v1.operation_pb2 import Request
 
 TEXT_BYTES_MAX, LINKED_TRANSFERS_MAX = 64, 16
+DETAILS_BYTES_MAX = 2048
 NIL_ID = str(uuid.UUID(int=0))
 
 
@@ -18,6 +19,8 @@ def flaw_in(request: Request) -> str | None:
     """What is wrong with a request that has no number or id yet."""
     if len(request.linked.transfers) > LINKED_TRANSFERS_MAX:
         return f"a link holds at most {LINKED_TRANSFERS_MAX} transfers"
+    if len(request.details) > DETAILS_BYTES_MAX:
+        return f"a payment's details hold at most {DETAILS_BYTES_MAX} bytes"
     try:
         if request.HasField("currency"):
             model.operation(request)
