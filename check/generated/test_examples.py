@@ -133,6 +133,24 @@ def test_it_tells_the_outcomes_apart_and_stops_at_bad_input(language: str, tmp_p
         assert bank.balance(PAYER, "linearizable").balance == FUNDS - amount
 
 
+def test_it_signs_and_reads_details(language: str, tmp_path: Path) -> None:
+    """Only the example in TypeScript has details. The others must still accept an offer that does."""
+    paid, offered, text = uuid.uuid4(), uuid.uuid4(), "Zoë\t\x1b"
+    with founded(tmp_path, 1) as live, live.client(1) as bank:
+        with example(language, live, live.key_path(2), "accept") as payee:
+            assert next_words(payee) == "waiting for offers".split()
+            bank.offer(offered, Transfer(PAYER, PAYEE, 1, details=text.encode()), 1000 * PATIENCE_S)
+            assert next_words(payee)[:2] == [str(offered), "settled"]
+            payee.terminate()
+            log = payee.communicate()[1]
+        if language == "typescript":
+            assert f"{offered} details Zoë\ufffd\ufffd" in log
+            with example(language, live, live.key_path(1), "pay") as payer:
+                assert " settled " in payer.communicate(f"{paid} {PAYER} {PAYEE} 5 rent\t{text}")[0]
+            recorded = bank.payment(paid, "linearizable")
+            assert recorded and recorded.operation == Transfer(PAYER, PAYEE, 5, "rent", text.encode())
+
+
 def test_it_pays_once_after_the_floor_has_risen(language: str, tmp_path: Path) -> None:
     def pay(since: int) -> str:
         with example(language, live, live.key_path(1), "pay", str(since)) as process:

@@ -1,4 +1,4 @@
-//! The form in which a payment's details hold an ISO 20022 transaction. `docs/files-details.md` specifies it.
+//! The form in which a payment's details hold an ISO 20022 transaction. `docs/files-parties.md` specifies it.
 //!
 //! **The bytes must never change** for a given message, or its retry by a later release would be a conflict. So they
 //! follow from its elements alone, and from no schema.

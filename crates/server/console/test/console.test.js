@@ -135,12 +135,13 @@ test("the console", { timeout: 600_000 }, async (t) => {
     const id = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
     await lookUp(id);
     await shows("#receipt", "No payment has that id");
-    kestrel("offer", "make", "--from=101", "--to=201", "--amount=77", "--reference=<img src=x>", `--id=${id}`);
+    kestrel("offer", "make", "--from=101", "--to=201", "--amount=77", "--reference=<img src=x>", `--id=${id}`, "--details=<img src=y>\u202e");
     kestrel("offer", "accept", id, "--payer=1", "--as=2");
     await lookUp("ab12cd0");
     await shows("#receipt", "Write a payment id");
     await lookUp(id.toUpperCase());
     await shows("#receipt", /offered; nothing paid.*accepted and settled.*77 minor units .* "<img src=x>"/s);
+    await shows("#receipt dd", '"<img src=y>\\u{202e}"');
   });
 
   await t.test("shows the members' positions, and their names as text", async () => {
