@@ -59,7 +59,7 @@ def test_an_independent_library_keeps_all_that_is_written(tmp_path: Path) -> Non
         run("file send files/instant.xml --lifetime-ms 3600000")
         run("transfer --from 101 --to 201 --amount 1 --reference", MARKUP)
         (tmp_path / "bytes").write_bytes(bytes(range(256)))
-        run("transfer --from 301 --to 202 --amount 1 --as 3 --details-file bytes")
+        run("transfer --from 301 --to 202 --amount 1 --as 3 --details-file bytes --reference", "\x7f")
         forged = "0b0e7f4c-2c5e-4f0a-9a55-3d1f6f1c2a10"
         run(f"transfer --from 301 --to 202 --amount 1 --as 3 --id {forged} --details", json.dumps(FORGED))
         run(f"return {forged} --reason AC04 --as 2 --details", json.dumps(FORGED))

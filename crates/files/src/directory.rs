@@ -132,8 +132,8 @@ impl Directory {
         self.members.values().any(|listed| member.is_none_or(|member| member == *listed))
     }
 
-    pub(crate) fn lists(&self, account: AccountId) -> bool {
-        self.owners.contains_key(&account)
+    pub(crate) fn owner(&self, account: AccountId) -> Option<MemberId> {
+        self.owners.get(&account).copied()
     }
 
     /// Finds a party's account.

@@ -1,7 +1,7 @@
 //! `kestrel file incoming`.
 
 use std::{
-    io::{self, BufWriter},
+    io::{self, BufWriter, Write},
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -99,15 +99,11 @@ async fn write_feed(
         let FeedPage { entries, events } = session.wait("the feed", feed.next_page()).await?;
         let all = session.wait("the currencies", Incoming::among(client, entries, events)).await?;
         for payment in &all {
-            if payment.currency.is_iso_4217() {
-                write_file(session, into, payment, directory)?;
-            } else {
-                // One such payment must not keep the member from all that follow it.
-                note(format_args!(
-                    "{} has no message: ISO 4217 does not list {}",
-                    payment.place_text(),
-                    payment.currency
-                ));
+            let mut message = Vec::new();
+            match payment.write(&mut message, directory) {
+                Ok(()) => write_file(session, into, payment, &message)?,
+                // A payment that ISO 20022 cannot express must not keep the member from all that follow it.
+                Err(why) => note(format_args!("{} has no message: {why}", payment.place_text())),
             }
         }
         if !all.is_empty() {
@@ -122,12 +118,7 @@ async fn write_feed(
 }
 
 /// The file appears only whole, and a second run gives it the same name and content.
-fn write_file(
-    session: &Session,
-    into: &Path,
-    payment: &Incoming,
-    directory: &Directory,
-) -> Result<()> {
+fn write_file(session: &Session, into: &Path, payment: &Incoming, message: &[u8]) -> Result<()> {
     let kind = match (payment.lifetime_ms, payment.returns) {
         (Some(_), _) => "offered",
         (None, Some(_)) => "returned",
@@ -136,7 +127,7 @@ fn write_file(
     let path = into.join(format!("{}.{kind}.xml", payment.place_text().replace(':', "-")));
     let write = || {
         let draft = NamedTempFile::new_in(into)?;
-        payment.write(BufWriter::new(draft.as_file()), directory)?;
+        draft.as_file().write_all(message)?;
         draft.as_file().sync_data()?;
         anyhow::Ok(draft.persist(&path)?)
     };

@@ -82,7 +82,7 @@ pub(super) fn account(directory: &Directory, parent: Element<'_>, role: Role) ->
     let (iban, number, bic) = (iban.as_deref(), number.as_deref(), bic.as_deref());
     let party = Party { iban, number, bic, member: bank.member };
     let resolved = directory.resolve(&party).and_then(|resolved| match bank.member {
-        Some(member) if role == Role::Creditor && !directory.lists(resolved.account) => Err(format!(
+        Some(member) if role == Role::Creditor && directory.owner(resolved.account).is_none() => Err(format!(
             "the directory does not show that account {} is with member {member}: list it there, in a row of the columns `member` and `account`",
             resolved.account
         )),
@@ -119,7 +119,12 @@ pub(super) fn payer(
     }
     let listed = bank.bic.map(|bic| bic.parse(|text| directory.member(text))).transpose()?;
     if let Some(named) = listed.flatten().or(bank.member) {
-        return Ok(Some(named));
+        return match given.filter(|it| *it != named) {
+            Some(given) => Err(transaction.error(format_args!(
+                "names member {named} as its payer's bank, but --payer is {given}: correct one of them"
+            ))),
+            None => Ok(Some(named)),
+        };
     }
     let Some(unknown) = bank.bic.or(bank.other) else { return Ok(given) };
     // Banks share transaction ids, but not UETRs.

@@ -2,10 +2,11 @@
 //!
 //! A row that is already recorded is never the reason, so that any file can be sent again for its outcomes.
 
+use jiff::Timestamp;
 use kestrel_client::Error;
 use kestrel_types::{Details, RulesVersion};
 
-use super::{Run, SendError, Status, age};
+use super::{Run, SendError, Status};
 use crate::FileError;
 
 /// Why some payees lack the details that the file has for them.
@@ -41,7 +42,8 @@ impl Run<'_> {
             return Ok(true);
         }
         let (newest, _) = self.client.header(None).await?;
-        let (takes_details, now) = (newest.next_rules >= RulesVersion::V4, age::time(newest.time));
+        // The sender's own clock gave the time of acceptance, and an idle ledger's newest block may be a minute old.
+        let (takes_details, now) = (newest.next_rules >= RulesVersion::V4, Timestamp::now());
         let mut unfit = Vec::new();
         for (at, (item, operation)) in items.iter().zip(&mut self.operations).enumerate() {
             if let Some(deadline) = item.deadline {

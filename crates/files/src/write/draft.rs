@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Directory,
     details::{self, Elements},
+    directory::Party,
 };
 
 /// What is left of a payment's details to be placed.
@@ -62,6 +63,27 @@ impl<'a> Draft<'a> {
         truth
     }
 
+    /// A party's `stated` agent and account, less what the reader's directory gives to another member or account than
+    /// the ledger's. The reader would else answer another member's offer, or credit a customer who was not paid.
+    pub(super) fn party(
+        &mut self,
+        stated: [Value; 2],
+        (member, account): (Option<MemberId>, AccountId),
+        directory: &Directory,
+    ) -> [Option<Value>; 2] {
+        let ([agent, own], member) = (stated, member.or(directory.owner(account)));
+        let (mut agent, mut own) = (self.fit("Agent", agent), self.fit("Account", own));
+        let is_anothers = |it: &mut Value| {
+            member_named(it, directory).zip(member).is_some_and(|(named, it)| named != it)
+        };
+        let false_agent = agent.take_if(is_anothers);
+        let is_another = |it: &mut Value| {
+            account_named(it, agent.as_ref(), directory).is_some_and(|it| it != account)
+        };
+        self.note_loss(own.take_if(is_another).or(false_agent).is_some());
+        [agent, own]
+    }
+
     pub(super) fn note_loss(&mut self, has_lost: bool) {
         self.fitter.has_lost |= has_lost;
     }
@@ -103,6 +125,26 @@ impl<'a> Draft<'a> {
         let whole = json!({ "@xmlns": "urn:kestrel:details", name: content });
         xml.elements(&json!({ "SplmtryData": { "Envlp": { "Details": whole } } }))
     }
+}
+
+fn member_named(agent: &Value, directory: &Directory) -> Option<MemberId> {
+    let (bank, number) = (&agent["FinInstnId"], &agent["FinInstnId"]["ClrSysMmbId"]);
+    let listed = bank["BICFI"].as_str().and_then(|bic| directory.member(bic).ok()?);
+    listed.or_else(|| {
+        number["MmbId"].as_str().filter(|_| number["ClrSysId"].is_null())?.trim().parse().ok()
+    })
+}
+
+fn account_named(
+    account: &Value,
+    agent: Option<&Value>,
+    directory: &Directory,
+) -> Option<AccountId> {
+    let (iban, number) =
+        (account["Id"]["IBAN"].as_str(), account["Id"]["Othr"]["Id"].as_str().map(str::trim));
+    let bic = agent.and_then(|it| it["FinInstnId"]["BICFI"].as_str());
+    let resolve = |bic| directory.resolve(&Party { iban, number, bic, member: None }).ok();
+    Some(resolve(bic).or_else(|| iban.and_then(|_| resolve(None)))?.account)
 }
 
 pub(super) fn amount(amount: Amount, currency: Currency) -> Value {

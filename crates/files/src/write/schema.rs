@@ -154,7 +154,7 @@ fn is_valid(kind: &str, text: &str) -> bool {
         "Rate" => is_decimal(text, 11, 10),
         length => {
             let length = length.parse().expect("the schema has no other type");
-            !text.trim().is_empty() && text.chars().count() <= length
+            (1..=length).contains(&text.chars().count())
         }
     }
 }
@@ -235,6 +235,7 @@ mod tests {
             ("Party", json!({ "Nm": "a\u{1b}", "<b>": "c" }), json!({ "Nm": r"a\u001b" }), true),
             ("Party", json!({ "Nm": ["a", "b"] }), json!({ "Nm": "a" }), true),
             ("Party", json!({ "Nm": 7, "CtryOfRes": "de", "Id": [[]] }), Value::Null, true),
+            ("35", json!(" "), json!(" "), false),
             ("Someone", json!({ "Nm": "a" }), json!({ "Pty": { "Nm": "a" } }), false),
             ("Institution", json!({ "BIC": "alphdeff" }), json!({ "BICFI": "ALPHDEFF" }), false),
             ("Address", lines(7), lines(7), false),
