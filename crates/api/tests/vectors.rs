@@ -83,6 +83,15 @@ fn vectors() -> Value {
     let beyond = at(1, 11);
     let below = Header { parent: beyond.hash(), ..at(0, 9) };
     let late = Header { time: Timestamp(CLOSED_AT.0 + 1), ..at(0, 9) };
+    let with_details = signed_details(|it| it);
+    let without_details = signed_details(Receipt::without_details);
+    let showing = |proof: &Value, details: Option<&str>| {
+        let mut proof = proof.clone();
+        let request = proof["request"].as_object_mut().unwrap();
+        request.remove("details");
+        request.extend(details.map(|it| ("details".into(), hex::encode(it).into())));
+        proof
+    };
     let each = requests.iter().zip(0..).map(|((name, ..), at)| (*name, receipt(at, own(), None)));
     let valid = each.chain([
         ("a link as one payee sees it", receipt(link, own(), payee)),
@@ -92,6 +101,9 @@ fn vectors() -> Value {
         ("an expired offer", expiry(1)),
         ("a balance", balance.clone()),
         ("a signed link as one payee sees it", signed_link(|_| {})),
+        ("a signed offer with its details", with_details.clone()),
+        ("details as their payee sees them", signed_details(|it| it.redacted(|_| true))),
+        ("an offer that hides its details", without_details.clone()),
         ("signed by the next epoch's voters", receipt(0, certify_in_next_epoch(beyond), None)),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
@@ -101,6 +113,9 @@ fn vectors() -> Value {
     let invalid = invalid.chain([
         ("another signer", signed_link(|it| it.key.0 += 1)),
         ("a later expiry", signed_link(|it| it.signature.expires.0 += 1)),
+        ("other details", showing(&with_details, Some("Anne"))),
+        ("details left out beside their salts", showing(&with_details, None)),
+        ("details beside their salted hashes", showing(&without_details, Some("Anna"))),
         ("signed for another cluster", receipt(0, foreign, None)),
         ("signed in another membership epoch", receipt(0, later, None)),
         ("retired keys at a later height", receipt(0, certify(at(0, 11), None, CLUSTER), None)),
@@ -124,6 +139,28 @@ fn vectors() -> Value {
 
 /// The receipt of the last request of a signed batch of 34, after an `edit` of its signature.
 fn signed_link(edit: impl Fn(&mut Authorisation)) -> Value {
+    let link = Operation::Linked(
+        [2, 3].map(|to| Transfer::new(AccountId(1), AccountId(to), Amount(1))).into(),
+    );
+    let links = (1..=34).map(|seq| Request { seq: Seq(seq), operation: link.clone() }).collect();
+    let mut receipt = last_signed(links).redacted(|leg| leg.to == AccountId(3));
+    edit(receipt.authorisation.as_mut().unwrap());
+    json::encode(&pb::Receipt::from(&receipt))
+}
+
+/// The receipt of a signed offer with details, as `show` leaves it.
+fn signed_details(show: impl Fn(Receipt) -> Receipt) -> Value {
+    let transfer = Transfer::new(AccountId(2), AccountId(3), Amount(1));
+    let offer = Operation::Offer { transfer, lifetime_ms: 10_000 }.in_currency(Currency::EUR);
+    let operation = offer.with_details(Details::new(&b"Anna"[..]).unwrap());
+    let dated = Identified { id: PaymentId([1; 16]), created_s: 1_800_000_000, operation };
+    let request = Request { seq: Seq(0), operation: Operation::Identified(dated.into()) };
+    json::encode(&pb::Receipt::from(&show(last_signed(vec![request]))))
+}
+
+/// The receipt of the last of these requests, which member 1 signs as one batch.
+fn last_signed(requests: Vec<Request>) -> Receipt {
+    let index = requests.len() as u32;
     let key = kestrel_model::signing_key(MemberId(1), 1);
     let batch = |member, key, requests| Batch {
         client: ClientId { member: MemberId(member), number: 77 },
@@ -133,22 +170,15 @@ fn signed_link(edit: impl Fn(&mut Authorisation)) -> Value {
         annex: Default::default(),
     };
     let add = Operation::Admin(Admin::adding(key.identity, key.credential(Role::Daily)).into());
-    let link = Operation::Linked(
-        [2, 3].map(|to| Transfer::new(AccountId(1), AccountId(to), Amount(1))).into(),
-    );
-    let links = (1..=34).map(|seq| Request { seq: Seq(seq), operation: link.clone() }).collect();
     let batches = [
         batch(0, 0, vec![Request { seq: Seq(1), operation: add }]),
-        key.signed(batch(1, 1, links), CLUSTER, Expiry(1_800_000_300)),
+        key.signed(batch(1, 1, requests), CLUSTER, Expiry(1_800_000_300)),
     ];
     let executed =
         genesis().execute(&[block(Height(1), Timestamp(1_800_000_000_000_000), &batches)]);
     let (finality, signer) =
         (certify(executed[0].header, None, CLUSTER), key.credential(Role::Daily));
-    let whole = Receipt::build_signed(&executed[0], 34, finality, Some(signer)).unwrap();
-    let mut receipt = whole.redacted(|leg| leg.to == AccountId(3));
-    edit(receipt.authorisation.as_mut().unwrap());
-    json::encode(&pb::Receipt::from(&receipt))
+    Receipt::build_signed(&executed[0], index, finality, Some(signer)).unwrap()
 }
 
 fn forgeries(
