@@ -3,6 +3,7 @@
 
 Promised (docs/files-parties.md): the payee gets each party and text, and can answer with what it got. What does not fit
 is refused before anything is sent, other parties under one id are a conflict, and an instant offer lasts seconds.
+A payer cannot pass for another bank, or name a customer whom it has not paid.
 """
 
 import json
@@ -13,6 +14,7 @@ from pathlib import Path
 from desk import PATIENT
 from files_kit import (
     Office,
+    agent,
     credit,
     euros,
     iban,
@@ -100,4 +102,20 @@ code, said = office.send("stale", stale, 1)
 assert code == 1 and "--lifetime-ms" in said
 office.sent("stale", stale, 1, "--lifetime-ms 3000000")
 assert lifetime_ms(id) == 3_000_000 and "offered: 1" in office.sent("stale", stale, 1)
+
+# Member 3 offers under the UETR that member 1 has paid, and names that bank and a customer whom it does not pay.
+office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A", f"2,203,{iban(203)},")
+forged = {"$iso20022": 1, "DbtrAgt": {"FinInstnId": {"BICFI": "ALPHDEFF"}}, "CdtrAcct": {"Id": {"IBAN": iban(203)}}}
+Path("forged").write_text(json.dumps(forged))
+offer = "offer make --from 301 --to 202 --amount 500 --lifetime-ms 3600000"
+office.run(f"{offer} --id {first} --details-file forged {PATIENT}", 3)
+got = office.run(f"file incoming {first} --payer 3 {PATIENT}", 2)
+paths = ["DbtrAgt//BICFI", "DbtrAgt//MmbId", "CdtrAcct//IBAN", "CdtrAcct//Othr/Id", "Text"]
+assert texts(got, paths) == [[], ["3"], [], ["202"], [json.dumps(forged)]], got
+accept = tag("OrgnlUETR", first) + tag("TxSts", "ACCP")
+assert (
+    office.send("no", pacs_002("9", [accept + tag("OrgnlTxRef", agent("DbtrAgt", "ALPHDEFF"))]), 2, "--payer 3")[0] == 1
+)
+office.sent("yes", pacs_002("9", [accept + tag("OrgnlTxRef", agent("DbtrAgt", 3))]), 2)
+assert office.gained(301) == -500 and texts(office.run(f"file statement 202 {PATIENT}", 2), ["IBAN"]) == [[]]
 verdict(office.gained(201) != 1000 and f"the payee has gained {office.gained(201)}")

@@ -2,7 +2,7 @@
 """A pacs.008 pays under a TxId and a UETR, and CSV under neither. The camt.053 and the report gave each its payment id,
 without hyphens, as its TxId.
 
-Promised (docs/files.md): they state only what the ledger knows. The payee can still return a payment by its id.
+Promised (docs/files.md): they state only a TxId that was sent. The payee can still return a payment by its id.
 """
 
 import uuid
@@ -21,4 +21,4 @@ assert first.findtext("UETR") == str(uetr) and report.findtext(".//AcctSvcrRef")
 office.sent("back", pacs_004("R", [tag("OrgnlTxId", id) + euros("RtrdIntrBkSttlmAmt", "7.00")]), 2)
 assert office.gained(201) == 500
 stated = [first.findtext("TxId"), second.findtext("TxId"), report.findtext(".//OrgnlTxId")]
-verdict(any(stated) and f"the TxIds are {stated}")
+verdict(stated != ["T", None, None] and f"the TxIds are {stated}")

@@ -103,7 +103,9 @@ async fn write_feed(
             match payment.write(&mut message, directory) {
                 Ok(()) => write_file(session, into, payment, &message)?,
                 // A payment that ISO 20022 cannot express must not keep the member from all that follow it.
-                Err(why) => note(format_args!("{} has no message: {why}", payment.place_text())),
+                Err(why) => {
+                    note(format_args!("{} has no message: {why}", place_text(payment.place)))
+                }
             }
         }
         if !all.is_empty() {
@@ -124,7 +126,7 @@ fn write_file(session: &Session, into: &Path, payment: &Incoming, message: &[u8]
         (None, Some(_)) => "returned",
         (None, None) => "settled",
     };
-    let path = into.join(format!("{}.{kind}.xml", payment.place_text().replace(':', "-")));
+    let path = into.join(format!("{}.{kind}.xml", payment.name()));
     let write = || {
         let draft = NamedTempFile::new_in(into)?;
         draft.as_file().write_all(message)?;

@@ -154,8 +154,12 @@ pub(super) fn amount(amount: Amount, currency: Currency) -> Value {
 pub(super) fn account(account: AccountId, directory: &Directory) -> Value {
     match directory.iban(account) {
         Some(iban) => json!({ "Id": { "IBAN": iban } }),
-        None => json!({ "Id": { "Othr": { "Id": account.to_string() } } }),
+        None => numbered_account(account),
     }
+}
+
+pub(super) fn numbered_account(account: AccountId) -> Value {
+    json!({ "Id": { "Othr": { "Id": account.to_string() } } })
 }
 
 pub(super) fn agent(member: MemberId) -> Value {

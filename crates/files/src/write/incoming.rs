@@ -1,6 +1,7 @@
 //! The message that tells a bank of a payment to it: a pacs.008, or a pacs.004 for a return.
 //!
-//! The amount, the payment id, the date and the two members are the ledger's. All else is the payer's word.
+//! The amount, the payment id, the date, the two members and their accounts are the ledger's. All else is the payer's
+//! word.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -112,7 +113,7 @@ impl Incoming {
         draft::check_currency(self.currency)?;
         let (mut draft, recorded) = (Draft::of(self.details.as_ref()), time(self.time)?);
         // Two payers may choose one MsgId, and one message may pay a bank twice.
-        let id = format!("KESTREL-{}", self.place_text().replace(':', "-"));
+        let id = self.name();
         draft.take(&["MsgId"]);
         draft.take(&["PmtInfId"]);
         let (names, element, kind, mut placed) = match self.returns {
@@ -146,9 +147,12 @@ impl Incoming {
         })
     }
 
-    /// `HEIGHT:INDEX:LEG`, which is its `AcctSvcrRef` in a statement unless it is an offer.
-    pub fn place_text(&self) -> String {
-        format!("{}:{}:{}", self.place.height, self.place.index, self.leg)
+    /// Its place, its leg and the end of its time. A recovery may give the place of a lost payment to another.
+    pub fn name(&self) -> String {
+        format!(
+            "{}-{}-{}-{:08x}",
+            self.place.height, self.place.index, self.leg, self.time.0 as u32
+        )
     }
 
     fn transfer(&self, draft: &mut Draft<'_>, directory: &Directory) -> Value {
@@ -168,16 +172,20 @@ impl Incoming {
         let mut placed = json!({ "PmtId": ids });
         placed["IntrBkSttlmAmt"] =
             draft.overrule(&["IntrBkSttlmAmt"], draft::amount(amount, self.currency));
-        let payer =
-            self.payer.map_or(json!({ "FinInstnId": { "Othr": { "Id": UNKNOWN } } }), draft::agent);
+        for (role, member, account) in [("Dbtr", self.payer, from), ("Cdtr", Some(self.payee), to)]
+        {
+            let [agent, own, of_agent] = ["Agt", "Acct", "AgtAcct"].map(|it| format!("{role}{it}"));
+            let stated = [draft.take(&[&agent]), draft.take(&[&own])];
+            let [stated_agent, stated_own] = draft.party(stated, (member, account), directory);
+            let unknown = || json!({ "FinInstnId": { "Othr": { "Id": UNKNOWN } } });
+            placed[&agent] = stated_agent.or(member.map(draft::agent)).unwrap_or_else(unknown);
+            placed[&own] = stated_own.unwrap_or_else(|| draft::account(account, directory));
+            placed[&of_agent] = draft.overrule(&[&of_agent], draft::numbered_account(account));
+        }
         for (name, kind, otherwise) in [
             ("ChrgBr", "Bearer", json!("SLEV")),
             ("Dbtr", "Party", json!({ "Nm": UNKNOWN })),
-            ("DbtrAcct", "Account", draft::account(from, directory)),
-            ("DbtrAgt", "Agent", payer),
-            ("CdtrAgt", "Agent", draft::agent(self.payee)),
             ("Cdtr", "Party", json!({ "Nm": UNKNOWN })),
-            ("CdtrAcct", "Account", draft::account(to, directory)),
             ("RmtInf", "Remittance", reference.map(draft::remittance).into()),
         ] {
             placed[name] = draft.take_valid(&[name], kind).unwrap_or(otherwise);

@@ -70,7 +70,7 @@ pub fn camt_053(
     let AccountDay {
         account,
         day,
-        statement: Statement { currency, entries, opening_balance, closing_balance, .. },
+        statement: Statement { currency, opening_balance, closing_balance, .. },
     } = of;
     draft::check_currency(*currency)?;
     let date = day.date.unwrap_or_else(|| unfinished_date(day)).to_string();
@@ -88,7 +88,7 @@ pub fn camt_053(
                 xml.text(&["Dt", "Dt"], &date)
             })?;
         }
-        summary_and_entries(xml, entries, *currency, directory)
+        summary_and_entries(xml, of, directory)
     };
     Xml::message(out, ["camt.053.001.08", "BkToCstmrStmt"], created, |xml| {
         xml.within(&["Stmt"], body)
@@ -102,14 +102,13 @@ pub fn camt_054(
     directory: &Directory,
     created: Timestamp,
 ) -> Result<()> {
-    let Statement { currency, entries, .. } = &of.statement;
-    draft::check_currency(*currency)?;
+    draft::check_currency(of.statement.currency)?;
     Xml::message(out, ["camt.054.001.08", "BkToCstmrDbtCdtNtfctn"], created, |xml| {
         xml.within(&["Ntfctn"], |xml| {
             xml.text(&["Id"], &format!("{}-{}", of.account, of.day.to_height))?;
             xml.text(&["CreDtTm"], &format!("{created:.3}"))?;
             account_element(xml, of, directory)?;
-            summary_and_entries(xml, entries, *currency, directory)
+            summary_and_entries(xml, of, directory)
         })
     })
 }
@@ -133,14 +132,12 @@ fn account_element(
 
 fn summary_and_entries(
     xml: &mut Xml<impl Write>,
-    entries: &[Entry],
-    currency: Currency,
+    of: &AccountDay,
     directory: &Directory,
 ) -> Result<()> {
+    let Statement { currency, ref entries, .. } = of.statement;
     xml.within(&["TxsSummry"], |xml| summary(xml, entries, currency))?;
-    entries
-        .iter()
-        .try_for_each(|it| xml.within(&["Ntry"], |xml| entry(xml, it, currency, directory)))
+    entries.iter().try_for_each(|it| xml.within(&["Ntry"], |xml| entry(xml, it, of, directory)))
 }
 
 fn summary(xml: &mut Xml<impl Write>, entries: &[Entry], currency: Currency) -> Result<()> {
@@ -158,9 +155,10 @@ fn summary(xml: &mut Xml<impl Write>, entries: &[Entry], currency: Currency) -> 
 fn entry(
     xml: &mut Xml<impl Write>,
     entry: &Entry,
-    currency: Currency,
+    of: &AccountDay,
     directory: &Directory,
 ) -> Result<()> {
+    let currency = of.statement.currency;
     let booked = time(entry.time)?;
     xml.signed_amount(entry.change.0, currency)?;
     xml.text(&["Sts", "Cd"], "BOOK")?;
@@ -180,15 +178,16 @@ fn entry(
             xml.text(&["SubFmlyCd"], if entry.returns.is_some() { "RRTN" } else { "OTHR" })
         })
     })?;
-    xml.within(&["NtryDtls", "TxDtls"], |xml| details(xml, entry, currency, directory))
+    xml.within(&["NtryDtls", "TxDtls"], |xml| details(xml, entry, of, directory))
 }
 
 fn details(
     xml: &mut Xml<impl Write>,
     entry: &Entry,
-    currency: Currency,
+    of: &AccountDay,
     directory: &Directory,
 ) -> Result<()> {
+    let currency = of.statement.currency;
     let mut draft = Draft::of(entry.details.as_ref());
     // An entry has no place for these, and they name no party.
     for name in ["ChrgBr", "AccptncDtTm", "SttlmPrty"] {
@@ -208,32 +207,9 @@ fn details(
         "ClrSysRef": format!("{}:{}", entry.place.height, entry.place.index),
         "Prtry": entry.payment_id.map(|id| json!({ "Tp": "PaymentId", "Ref": unhyphenated(id) })),
     });
-    let mut related = |names: &[&str]| {
-        let mut take = |name| match entry.returns {
-            Some(_) => draft.take(&["RtrChain", name]),
-            None => draft.take(&[name]),
-        };
-        let given = names.iter().map(|name| (*name, take(name))).filter(|(_, it)| !it.is_null());
-        Some(Value::from_iter(given)).filter(|it| *it != json!({})).unwrap_or_default()
-    };
-    let (mut parties, agents) = (related(&PARTIES), related(&AGENTS));
-    let mut notes = Vec::from_iter(entry.details_unknown.then(|| UNKNOWN_DETAILS.to_owned()));
-    if let Some(other) = entry.counterparty {
-        let (role, known) = (
-            if entry.change.0 < 0 { "CdtrAcct" } else { "DbtrAcct" },
-            draft::account(other, directory),
-        );
-        match draft.fit("Account", parties[role].take()) {
-            Some(stated) => {
-                notes.extend(
-                    (stated != known)
-                        .then(|| format!("The other account in the ledger is {other}.")),
-                );
-                parties[role] = stated;
-            }
-            None => parties[role] = known,
-        }
-    }
+    let (parties, agents) = parties(&mut draft, entry, of.account, directory);
+    let other = entry.counterparty.filter(|_| entry.details.is_some());
+    let note = other.map(|it| format!("The other account in the ledger is {it}."));
     let remittance = draft.take_valid(&["RmtInf"], "Remittance");
     let placed = json!({
         "Refs": references,
@@ -246,9 +222,43 @@ fn details(
         "RltdRmtInf": draft.take(&["RltdRmtInf"]),
         "RmtInf": remittance.or(reference.map(draft::remittance)),
         "RtrInf": entry.returns.map(|of| reason(&mut draft, of)),
-        "AddtlTxInf": (!notes.is_empty()).then(|| notes.join(" ")),
+        "AddtlTxInf": note.or(entry.details_unknown.then(|| UNKNOWN_DETAILS.into())),
     });
     draft.write(xml, "Entry", placed)
+}
+
+/// The parties and the agents of an entry of the account `own`.
+fn parties(
+    draft: &mut Draft<'_>,
+    entry: &Entry,
+    own: AccountId,
+    directory: &Directory,
+) -> (Value, Value) {
+    let mut related = |names: &[&str]| {
+        let mut take = |name| match entry.returns {
+            Some(_) => draft.take(&["RtrChain", name]),
+            None => draft.take(&[name]),
+        };
+        Value::from_iter(names.iter().map(|name| (*name, take(name))))
+    };
+    let (mut parties, mut agents) = (related(&PARTIES), related(&AGENTS));
+    let [own_role, other_role] =
+        if entry.change.0 < 0 { ["Dbtr", "Cdtr"] } else { ["Cdtr", "Dbtr"] };
+    for (role, account) in [(own_role, Some(own)), (other_role, entry.counterparty)] {
+        let Some(account) = account else { continue };
+        let (agent, number) =
+            (&mut agents[format!("{role}Agt")], &mut parties[format!("{role}Acct")]);
+        let [stated_agent, stated] =
+            draft.party([agent.take(), number.take()], (None, account), directory);
+        *agent = stated_agent.into();
+        *number =
+            stated.or((role == other_role).then(|| draft::account(account, directory))).into();
+    }
+    let unless_empty = |it: Value| {
+        let is_empty = it.as_object().is_some_and(|it| it.values().all(Value::is_null));
+        if is_empty { Value::Null } else { it }
+    };
+    (unless_empty(parties), unless_empty(agents))
 }
 
 /// The first line of its text is the id of the payment that was returned.
