@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use kestrel_client::{Decision, Error, Freshness, Obstacle};
 use kestrel_types::{BATCH_REQUESTS_MAX, Operation, Seq};
 
-use super::{Run, age};
+use super::{Run, age, unclaimed::FILE_CLIENT};
 
 /// The most operations that await their answers. Each has the client's deadline from when it joins them.
 const IN_FLIGHT_MAX: usize = 32_768;
@@ -40,7 +40,9 @@ impl Run<'_> {
         // A repeat stands in for a search that fails.
         let mut found = self.find_many(ids.collect(), false).await.unwrap_or_default();
         found.retain(|at, it| {
-            it.operation == operations[*at] && self.client.timeline() == self.timeline
+            let is_same = it.operation == operations[*at]
+                || it.operation == operations[*at].clone().with_details(None);
+            is_same && self.client.timeline() == self.timeline
         });
         let rest = (0..operations.len()).filter(|at| !found.contains_key(at));
         let rest = Vec::from_iter(rest.map(|at| operations[at].clone()));
@@ -112,9 +114,9 @@ impl Run<'_> {
     fn submit_one(&self, operation: Operation) -> impl Future<Output = Answer> + use<> {
         let Self { client, timeline, since, .. } = *self;
         match operation {
-            Operation::Identified(payment) => {
-                client.pay_in(timeline, since, payment.id, payment.operation).left_future()
-            }
+            Operation::Identified(payment) => client
+                .pay_from(FILE_CLIENT, timeline, since, payment.id, payment.operation)
+                .left_future(),
             answer => client.submit_in(timeline, 0, Seq(0), answer).right_future(),
         }
     }
