@@ -93,7 +93,8 @@ async function accept(): Promise<void> {
       const { kind, payer, payment_id } = event;
       if (kind !== "offered" || !payment_id) continue;
       // A bank would screen the parties here. They are the payer's own bytes, and must not command a terminal.
-      if (details) console.error(payment_id, "details", Buffer.from(details, "hex").toString().replace(/\p{C}/gu, "\ufffd"));
+      if (details)
+        console.error(payment_id, "details", Buffer.from(details, "hex").toString().replace(/\p{C}/gu, "\ufffd"));
       await submit(payment_id, { accept: { payer, payment_id } });
     }
     cursor = page.next;

@@ -34,3 +34,16 @@ Random details were drawn from the published schemas, a third of them damaged, a
 
 The first version passed on the payer's `DbtrAgt` and `CdtrAcct`. A check by a second author turned both into theft. A member offered under a UETR that another had paid and named that bank, so the payee's echoed acceptance was answered by the old offer.
 And a payment into one account named another customer's. What the reader's directory contradicts now gives way to the ledger's facts.
+
+## The cost
+
+Files of 100,000 rows were sent to one signed replica, alternately and three times each. Both programs shared two cores of a machine with a load of about 200, so only large differences count.
+
+| File | Before, in seconds | With details |
+|---|---|---|
+| CSV with no details | 1.9, 2.4, 2.5 | 1.5, 1.8, 2.0 |
+| The same again | 2.2, 2.3, 2.6 | 1.6, 1.9, 2.4 |
+| pain.001 | 2.4, 2.7, 4.1 | 3.0, 3.4, 4.6 |
+| pacs.008 | 3.7, 3.7, 4.0 | 4.3, 4.5, 4.7 |
+
+In three earlier runs, release 0.3.0 took 1.9 to 2.3 s for the CSV, 2.1 to 2.8 s for the pain.001 and 2.3 to 3.1 s for the pacs.008.
