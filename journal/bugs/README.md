@@ -12,19 +12,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
+| [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | open |
-| [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
-| [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | open |
-| [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | partly fixed |
-| [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
-| [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
+| [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A sound replica restarts after one peer's restore and the other's reboot](recovery/sound-replica-restarts-beside-a-restored-one.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -151,6 +148,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
+| [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | partly fixed |
 
 ## Command line
 
@@ -250,7 +248,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
-| [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
+| [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | fixed |
 | [A paused leader whose followers could not reach each other backdated a payment](consensus/paused-leader-of-parted-followers.md) | fixed |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
@@ -410,7 +408,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A cut undoes the revocation of the key that it names](recovery/cut-undoes-the-revocation-of-the-key-that-it-names.md) | fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
-| [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | open |
+| [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | fixed |
 | [`recover` called a later voter's empty disk sound](recovery/empty-later-voter-is-called-sound.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | fixed |
@@ -419,7 +417,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A list without its last line break swallowed the next revocation](recovery/list-without-a-last-line-break.md) | fixed |
 | [K34: A reader of the log that named no timeline joined two ledgers](recovery/log-without-a-timeline.md) | fixed |
 | [A restored peer or a late greeting made a sound replica give up its boot marker](recovery/lower-reading-passes-for-an-uptime.md) | fixed |
-| [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | partly fixed |
+| [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
@@ -427,7 +425,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
 | [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | fixed |
 | [A key's own revocation is never listed if its answer is lost](recovery/own-revocation-without-an-answer-is-never-listed.md) | fixed |
-| [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
+| [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | fixed |
 | [The printed `open` leaves a removed observer in the roster](recovery/printed-open-leaves-a-removed-observer-in-the-roster.md) | fixed |
 | [A rebuilt voter closes an open cluster](recovery/rebuilt-later-voter-closes-an-open-cluster.md) | fixed |
 | [`recover` failed if it ran just after the disks were lost](recovery/recover-asks-too-soon.md) | fixed |
@@ -450,7 +448,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | fixed |
 | [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
 | [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |
-| [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
+| [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A recovery brought back a listed key of the operator's in silence](recovery/revived-key-of-the-operator.md) | fixed |
 | [A second restore brought back a key that `open` had revoked](recovery/revocation-by-open-is-never-listed.md) | fixed |
 | [A revocation whose answer was lost was never listed](recovery/revocation-without-an-answer.md) | fixed |
@@ -691,6 +689,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 | [A case assumed that packs are written in order](tests/case-assumed-an-order-of-packs.md) | fixed |
 | [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
+| [The case of a slow uplink needs its whole load in the first five seconds](tests/slow-uplink-case-needs-its-load-at-once.md) | fixed |
 | [A test read the status twice, and expected the same answer](tests/status-read-twice.md) | fixed |
 
 ## Upgrades

@@ -20,6 +20,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that demanded four copies](copies-become-parity.md).
 - [`--cut` without `--revoked`](cut-without-revoked.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
+- [Tests that the rule of doubt changed](doubt.md).
 - [Tests that changed when more doubtful amounts were refused](doubtful-amounts.md). Two unit tests of the CSV reader gave it files that are now refused.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
 - [Tests that changed with the end of rules 2](end-of-rules-2.md). The release before this one is now 0.3.0, and [rules 2 end by themselves](../../decisions/end-of-rules-2.md). Cases were ported where their promise stands, and deleted where they needed a running replica or command of 0.2.0 beside this release.
@@ -55,6 +56,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the command line's JSON](one-json-form.md). Tests that read `--json` follow its new names and its numbers in strings. The migration test translates the answers that release 0.1.0 recorded.
 - [Schemathesis and the open schemas of answers](open-answers.md).
 - [Changed tests: other tests](other-early-tests.md).
+- [Tests that changed when messages began to carry their parties](parties-in-files.md).
 - [The set-up of a case paused leaders too briefly to cause elections](pauses-that-cause-no-election.md).
 - [Seeds and stored bytes that were pinned under rules 2 stay under them](pinned-under-rules-2.md).
 - [The printed `open` repeats `--key`](printed-open-repeats-the-key.md).
@@ -80,13 +82,16 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: since 34ee6a8](since-34ee6a8.md).
 - [Changed tests: since 47b0503](since-47b0503.md).
 - [Changed tests: since 66949ec](since-66949ec.md). No limit was loosened without a record, but one recorded change had left a scenario unable to fail.
+- [The case of a slow uplink waits for its load](slow-uplink.md).
 - [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Tests changed for the status page, a fork under a lost pack, titles and killed commands](status-and-forks.md).
 - [The checks that release 0.2.0 loosened are strict again](strict-again.md). An audit found eleven groups of checks that had been loosened or never run, K94 to K104. This page says what each now demands, and what it still excuses.
 - [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
+- [The paused leader, and the lone fast clock](time.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
+- [Tests that changed with the search for unclaimed payments](unclaimed-payments.md).
 - [The scenario of unconfigured links also runs seed 0](unconfigured-links-on-two-seeds.md).
 - [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
