@@ -1,4 +1,4 @@
-//! The archive: immutable objects, none of which is ever deleted.
+//! The archive: immutable objects. Only the scrub's old positions are ever deleted.
 //!
 //! ```text
 //! cluster/ID.HASH                                  whose archive it is
@@ -11,6 +11,7 @@
 //! first-snapshot/HEIGHT-TERM.HASH                  a snapshot that has been the lowest
 //! state/HEIGHT/N.HASH                              one part of a snapshot
 //! alarms/HEIGHT.HASH, resolved/HEIGHT.HASH         what went wrong, and the operator's answer
+//! scrub/LOCATION/N-TERM-NEW-OLD-REREAD.HASH        how far the scrub has come in this copy
 //!
 //! object = "KSTL-ARC", version u32 LE, contents    HASH is the start of its BLAKE3 hash
 //! ```
@@ -20,19 +21,23 @@
 //! either: each name has a term, which shows whether a timeline has kept the object's blocks.
 
 mod alarms;
+mod calls;
 mod copies;
 mod first_snapshot;
 mod location;
 mod packs;
+mod position;
 mod records;
 mod scrub;
 mod snapshots;
 mod start;
+#[cfg(test)]
+mod tests_of_age;
 
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use kestrel_types::{ClusterId, Timeline};
+use kestrel_types::{ClusterId, Height, Timeline};
 
 pub use self::{
     alarms::{Alarm, AlarmKind},
@@ -40,12 +45,15 @@ pub use self::{
     scrub::Scrubbed,
 };
 pub(crate) use self::{
-    copies::{Copies, Listing, Lost, Unusable},
+    calls::{SlowLine, Unusable},
+    copies::{Copies, Listing, Lost},
     packs::{PACK_BLOCKS, Pack, finality_of},
     scrub::{Damage, Depth, Loss},
     snapshots::{Snapshot, assemble},
 };
 
+/// Ends a range of heights that has no end.
+pub(crate) const END: Height = Height(u64::MAX);
 const CLUSTER: &str = "cluster";
 
 /// The archive and the cluster do not belong together, so trying again would not help.
@@ -113,16 +121,15 @@ impl Archive {
 #[cfg(test)]
 mod tests {
     use kestrel_store::snapshot::{Anchor, Summary};
-    use kestrel_types::{Header, Height, Timestamp, codec};
-    use object_store::memory::InMemory;
+    use kestrel_types::{Header, Timestamp, codec};
 
     use super::{snapshots::Head, *};
 
     /// Later builds must read these bytes. The golden backup pins those of blocks and summaries.
     #[test]
     fn the_archives_own_records_keep_their_bytes() -> Result<()> {
-        let (store, medium) = (Arc::new(InMemory::new()), Medium::Replicated);
-        let copies = Copies::new(vec![Location { name: "memory".into(), store, medium }])?;
+        let home = tempfile::tempdir()?;
+        let copies = Copies::new(vec![Location::open(home.path().to_str().unwrap())?])?;
         let archive = Archive::create(Arc::new(copies), ClusterId::default())?;
         let alarm = Alarm::new(AlarmKind::Loss, Height(9), "lost".into());
         archive.begin_at(Height(7))?;
