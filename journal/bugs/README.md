@@ -15,14 +15,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
-| [A sound replica restarts after one peer's restore and the other's reboot](recovery/sound-replica-restarts-beside-a-restored-one.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
@@ -238,7 +236,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Clocks that crept past a day's lead were granted another day](consensus/creeping-clocks.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
-| [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | open |
+| [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | fixed |
 | [A flood on thin links filled the log with repeats](consensus/flood-on-thin-links-repeats-itself.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
@@ -455,7 +453,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
 | [A revoked approver counted for a restore](recovery/revoked-approver-restores.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
-| [A sound replica restarts after one peer's restore and the other's reboot](recovery/sound-replica-restarts-beside-a-restored-one.md) | open |
+| [A sound replica restarts after one peer's restore and the other's reboot](recovery/sound-replica-restarts-beside-a-restored-one.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
