@@ -20,4 +20,4 @@ pub use control::AdmissionControl;
 pub use demand::{Cost, Holder, Offer, Quota};
 pub use refusal::{Refusal, in_another_timeline, retryable, turned_away};
 pub use session::{Session, Taken, retry_some};
-pub use signature::SignatureCheck;
+pub use signature::{SignatureCheck, Unverified};

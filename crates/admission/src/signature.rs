@@ -4,6 +4,8 @@
 //! A key's credential never changes. So what passes here cannot be forged in the eyes of execution, and
 //! a forged batch in the log shows that a replica is at fault.
 
+use std::{borrow::Borrow, sync::Arc};
+
 use kestrel_ed25519::{Rule, Signed, Verifier};
 use kestrel_types::{
     Batch, ClusterId, Credential, Digest, MemberId, Operation, Policy, PublicKey, Role, Signature,
@@ -20,7 +22,8 @@ pub struct SignatureCheck {
 }
 
 /// The part of a batch's check that takes curve arithmetic, and so some ten microseconds.
-pub(crate) struct Unverified {
+pub struct Unverified {
+    key: PublicKey,
     message: SignedMessage,
     signature: Signature,
     /// A public key that a member registers. Execution takes as long to refuse a weak one, on the one
@@ -36,11 +39,11 @@ impl SignatureCheck {
 
     /// Refuses a batch that no policy would let its key send.
     pub fn check(&self, batch: &Batch) -> Result<(), Refusal> {
-        self.screen(batch)?.map_or(Ok(()), |rest| self.verify(&rest))
+        self.screen(batch)?.map_or(Ok(()), |rest| Unverified::verify_all(&[rest])[0])
     }
 
     /// The part of the check whose cost is in proportion to the batch's bytes.
-    pub(crate) fn screen(&self, batch: &Batch) -> Result<Option<Box<Unverified>>, Refusal> {
+    pub(crate) fn screen(&self, batch: &Batch) -> Result<Option<Arc<Unverified>>, Refusal> {
         // The policy may change before the batch has its place, so assume the one that suits it best.
         let has_approval = batch.annex.approval.is_some();
         let policy = Policy { requires_signatures: true, approvals: has_approval.into() };
@@ -53,22 +56,31 @@ impl SignatureCheck {
             (None, None) => Ok(None),
             (Some(_), None) => Err(Refusal::Unsigned),
             (None, Some(_)) => Err(Refusal::BadSignature),
-            (Some((cluster, salt, _)), Some(signed)) => Ok(Some(Box::new(Unverified {
+            (Some((cluster, salt, key)), Some(signed)) => Ok(Some(Arc::new(Unverified {
+                key: *key,
                 new_key: own_new_key(batch)?,
                 message: batch.signed_message(*cluster, *salt, signed.expires),
                 signature: signed.signature,
             }))),
         }
     }
+}
 
-    pub(crate) fn verify(&self, rest: &Unverified) -> Result<(), Refusal> {
-        let (.., key) = self.signer.as_ref().ok_or(Refusal::BadSignature)?;
-        let signed = Signed { key: &key.0.0, message: &rest.message, signature: &rest.signature };
-        if Verifier::shared().verify(Rule::Strict, &[signed]) != [true] {
-            return Err(Refusal::BadSignature);
-        }
-        let is_weak = rest.new_key.is_some_and(|it| it.checked().is_none());
-        if is_weak { Err(Refusal::BadRegistration) } else { Ok(()) }
+impl Unverified {
+    /// The verdict on each, which does not depend on the others. It is slow, so hold no lock.
+    pub fn verify_all(all: &[impl Borrow<Self>]) -> Vec<Result<(), Refusal>> {
+        let all = || all.iter().map(Borrow::borrow);
+        let signed = Vec::from_iter(all().map(|Self { key, message, signature, .. }| Signed {
+            key: &key.0.0,
+            message,
+            signature,
+        }));
+        let verdict = |(one, is_valid): (&Self, bool)| match one.new_key {
+            _ if !is_valid => Err(Refusal::BadSignature),
+            Some(key) if key.checked().is_none() => Err(Refusal::BadRegistration),
+            _ => Ok(()),
+        };
+        all().zip(Verifier::shared().verify(Rule::Strict, &signed)).map(verdict).collect()
     }
 }
 

@@ -44,20 +44,25 @@ pub fn current() -> Instant {
     ARRIVAL.try_with(Cell::get).unwrap_or_else(|_| Instant::now())
 }
 
-/// How far a runtime is behind with its sockets, measured by a timer that queues as they do. This
+/// How far the slowest lane is behind with its sockets, measured by timers that queue as they do. This
 /// is known elsewhere as event-loop lag.
 #[derive(Clone, Default)]
 pub struct Lag {
-    /// When the probe should next have run.
-    due: Arc<Mutex<Option<Instant>>>,
+    /// When each probe should next have run.
+    due: Arc<Mutex<Vec<Instant>>>,
 }
 
 impl Lag {
     /// Measures the runtime that it runs on, for ever.
     pub async fn probe(self) {
+        let nth = {
+            let mut all = self.due.lock();
+            all.push(Instant::now());
+            all.len() - 1
+        };
         loop {
             let due = Instant::now() + PROBE_INTERVAL;
-            *self.due.lock() = Some(due + TIMER_SLACK);
+            self.due.lock()[nth] = due + TIMER_SLACK;
             sleep_until(due.into()).await;
             // Tokio polls the sockets before it resumes a task that has yielded.
             yield_now().await;
@@ -68,12 +73,12 @@ impl Lag {
     /// All input from before this time has been noticed.
     pub fn caught_up_to(&self) -> Instant {
         let now = Instant::now();
-        self.due.lock().map_or(now, |due| due.min(now))
+        self.due.lock().iter().copied().fold(now, Instant::min)
     }
 }
 
 /// A task that something else wakes may jump Tokio's queue. One that wakes itself does not.
-async fn go_to_back_of_queue() {
+pub async fn go_to_back_of_queue() {
     let mut has_waited = false;
     poll_fn(|context| {
         if std::mem::replace(&mut has_waited, true) {

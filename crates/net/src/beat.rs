@@ -40,14 +40,14 @@ pub trait Parcels: Send + Sync {
     fn on_beat(&self, is_last: bool);
 }
 
-/// The poller of one runtime.
+/// The poller that all the [lanes](super::lanes) share.
 pub struct Beat {
     registry: Registry,
     poller: Mutex<(mio::Poll, Events)>,
     /// One for each open [`BeatStream`].
     readers: Mutex<HashMap<Token, Arc<Reader>, foldhash::fast::RandomState>>,
     parcels: OnceLock<Arc<dyn Parcels>>,
-    /// The runtime's threads that have tasks to run. A sweep is done when none has.
+    /// The lanes that have tasks to run. A sweep is done when none has.
     busy_threads: AtomicUsize,
     is_sweeping: AtomicBool,
     /// Whether the sweep has yet to look for the input that has come since it began.
@@ -65,8 +65,11 @@ struct Reader {
 }
 
 impl Beat {
-    /// Builds a runtime of this many threads, with its poller.
-    pub(crate) fn start(mut builder: Builder, threads: usize) -> io::Result<(Runtime, Arc<Self>)> {
+    /// Builds this many runtimes of one thread each, with their poller.
+    pub(crate) fn start(
+        builder: impl Fn() -> Builder,
+        threads: usize,
+    ) -> io::Result<(Vec<Runtime>, Arc<Self>)> {
         let poller = mio::Poll::new()?;
         let beat = Arc::new(Self {
             registry: poller.registry().try_clone()?,
@@ -78,24 +81,27 @@ impl Beat {
             is_first_pass: AtomicBool::new(false),
             unwatched: Mutex::default(),
         });
-        let (parking, waking) = (beat.clone(), beat.clone());
-        let runtime = builder
-            .worker_threads(threads)
-            .on_thread_park(move || {
-                if parking.busy_threads.fetch_sub(1, SeqCst) == 1 {
-                    parking.end_pass();
-                }
-            })
-            .on_thread_unpark(move || _ = waking.busy_threads.fetch_add(1, SeqCst))
-            .build()?;
+        let build = |_| {
+            let (parking, waking) = (beat.clone(), beat.clone());
+            builder()
+                .worker_threads(1)
+                .on_thread_park(move || {
+                    if parking.busy_threads.fetch_sub(1, SeqCst) == 1 {
+                        parking.end_pass();
+                    }
+                })
+                .on_thread_unpark(move || _ = waking.busy_threads.fetch_add(1, SeqCst))
+                .build()
+        };
+        let runtimes = (0..threads).map(build).collect::<io::Result<Vec<_>>>()?;
         let timer = Timer::new()?;
-        let expiry = runtime.block_on(async { watch(&timer, Interest::READABLE) })?;
-        runtime.spawn(beat.clone().keep_sweeping(timer, expiry));
-        Ok((runtime, beat))
+        let expiry = runtimes[0].block_on(async { watch(&timer, Interest::READABLE) })?;
+        runtimes[0].spawn(beat.clone().keep_sweeping(timer, expiry));
+        Ok((runtimes, beat))
     }
 
     /// Must come before any socket joins.
-    pub(crate) fn report_to(&self, parcels: Arc<dyn Parcels>) {
+    pub fn report_to(&self, parcels: Arc<dyn Parcels>) {
         self.parcels.get_or_init(|| parcels);
     }
 
@@ -287,16 +293,19 @@ mod tests {
     }
 
     /// Returns the caller's end of a socket whose reader is waiting.
-    fn start(interval: Duration) -> (Runtime, TcpStream, impl Fn() -> Seen) {
-        let mut builder = Builder::new_multi_thread();
-        builder.enable_all();
+    fn start(interval: Duration) -> (Vec<Runtime>, TcpStream, impl Fn() -> Seen) {
+        let builder = || {
+            let mut builder = Builder::new_multi_thread();
+            builder.enable_all();
+            builder
+        };
         let ((runtime, beat), (sender, seen)) = (Beat::start(builder, 3).unwrap(), mpsc::channel());
         beat.report_to(Arc::new(Recorder(interval, sender.clone())));
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let caller = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (socket, (waits, is_waiting)) = (listener.accept().unwrap().0, mpsc::channel());
         caller.set_nodelay(true).and(socket.set_nonblocking(true)).unwrap();
-        runtime.spawn(async move {
+        runtime[1].spawn(async move {
             let (stream, mut space) = (BeatStream::new(&socket, beat).unwrap(), [0; 4]);
             loop {
                 let mut buffer = ReadBuf::new(&mut space);

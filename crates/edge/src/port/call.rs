@@ -22,7 +22,7 @@ use bytes::{Buf, Bytes};
 use kestrel_api::Problem;
 use kestrel_net::{
     budget::{Lease, Work, in_turns},
-    settling::Settling,
+    lanes::Lanes,
 };
 use tokio::{runtime::Handle, sync::Semaphore, task::block_in_place};
 use tonic::Status;
@@ -38,6 +38,7 @@ use crate::http::Rejection;
 /// Large messages that may be decoded at once. One in JSON can take fifty times its size meanwhile.
 const LARGE_DECODES_MAX: usize = 2;
 pub(super) const SUBMIT_STREAM: &str = "/kestrel.v1.Ledger/Submit";
+const FEED_STREAM: &str = "/kestrel.v1.Ledger/Feed";
 /// What a chunk of a response takes besides its bytes.
 pub(super) const CHUNK_BYTES: usize = 256;
 
@@ -45,7 +46,7 @@ pub(super) const CHUNK_BYTES: usize = 256;
 #[derive(Clone)]
 pub struct Runtimes {
     /// For the calls that settle payments.
-    pub settling: Arc<Settling>,
+    pub lanes: Arc<Lanes>,
     /// For all other calls.
     pub reading: Handle,
 }
@@ -53,7 +54,7 @@ pub struct Runtimes {
 /// What all calls share.
 pub(super) struct Api {
     routes: Router,
-    pub(super) members: Runtimes,
+    reading: Handle,
     strangers: Handle,
     large_decodes: Semaphore,
 }
@@ -71,22 +72,22 @@ pub(super) struct Call {
 /// A call's lease. Its chunks share it, because its trailers wait behind them.
 struct Charge {
     connection: Arc<Connection>,
-    submits: bool,
+    is_urgent: bool,
     _lease: Lease,
 }
 
 impl Charge {
-    fn new(connection: &Arc<Connection>, submits: bool, lease: Lease) -> Arc<Self> {
-        if !submits {
+    fn new(connection: &Arc<Connection>, is_urgent: bool, lease: Lease) -> Arc<Self> {
+        if is_urgent {
             connection.read_quota.urgency.begin_read();
         }
-        Arc::new(Self { connection: connection.clone(), submits, _lease: lease })
+        Arc::new(Self { connection: connection.clone(), is_urgent, _lease: lease })
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if !self.submits {
+        if self.is_urgent {
             self.connection.read_quota.urgency.end_read(Instant::now());
         }
         self.connection.call_ended();
@@ -102,8 +103,8 @@ pub(super) struct Chunk {
 }
 
 impl Api {
-    pub(super) fn new(routes: Router, members: Runtimes, strangers: Handle) -> Self {
-        Self { routes, members, strangers, large_decodes: Semaphore::new(LARGE_DECODES_MAX) }
+    pub(super) fn new(routes: Router, reading: Handle, strangers: Handle) -> Self {
+        Self { routes, reading, strangers, large_decodes: Semaphore::new(LARGE_DECODES_MAX) }
     }
 }
 
@@ -128,7 +129,7 @@ impl Call {
             connection: connection.clone(),
             work: if submits || pings { Work::Settling } else { Work::Reading },
             refusal,
-            charge: Charge::new(connection, submits, lease),
+            charge: Charge::new(connection, !submits && path != FEED_STREAM, lease),
             is_large_due: Arc::default(),
         }
     }
@@ -136,8 +137,8 @@ impl Call {
     pub(super) fn runtime(&self) -> Handle {
         match (self.connection.meter.member(), self.work) {
             (None, _) => self.api.strangers.clone(),
-            (Some(_), Work::Settling) => self.api.members.settling.in_use().handle.clone(),
-            (Some(_), Work::Reading) => self.api.members.reading.clone(),
+            (Some(_), Work::Settling) => self.connection.seat.runtime().clone(),
+            (Some(_), Work::Reading) => self.api.reading.clone(),
         }
     }
 

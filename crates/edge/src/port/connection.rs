@@ -12,6 +12,7 @@ use futures_util::future::poll_fn;
 use kestrel_api::{Problem, ProblemCode};
 use kestrel_net::{
     budget::{Lease, Meter},
+    lanes::Seat,
     listener::{KnownAddresses, Proof, Revocation},
     tls::{self, Tls},
     usage::Resource,
@@ -46,6 +47,8 @@ pub(super) struct Connection {
     tls: Arc<Tls>,
     cluster: ClusterId,
     pub(super) meter: Arc<Meter>,
+    /// Where it runs once it is a member's.
+    pub(super) seat: Seat,
     pub(super) read_quota: Arc<ReadQuota>,
     /// Rung once, when a member becomes the payer.
     pub(super) identified: Notify,
@@ -69,6 +72,7 @@ impl Connection {
         cluster: ClusterId,
         meter: Arc<Meter>,
         known: KnownAddresses,
+        seat: Seat,
     ) -> Self {
         let read_quota = Arc::new(ReadQuota::new(service.lag().clone()));
         let (identified, has_joined, certificate, keys, unwritten, chunks) = Default::default();
@@ -77,6 +81,7 @@ impl Connection {
             tls,
             cluster,
             meter,
+            seat,
             read_quota,
             identified,
             known,

@@ -141,7 +141,7 @@ async fn accept(
         let call =
             arrival::scope(connection.read_quota.input.since(), run(call, head, body, responder));
         if is_long_lived {
-            calls.spawn(api.members.settling.clone().run(Box::pin(call)).map(drop));
+            calls.spawn(connection.seat.clone().run(Box::pin(call)).map(drop));
         } else {
             calls.spawn_on(Box::pin(call), &runtime);
         }

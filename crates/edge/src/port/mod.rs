@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! handshakes   a connection and its calls, until it shows a good key
-//! settling     from then on the connection, and its calls that submit
+//! lanes        from then on the connection, and its calls that submit
 //! reading      its other calls, with the encoding of their responses
 //! ```
 //!
@@ -93,7 +93,11 @@ impl ClientPort {
     /// Serves for ever. Must be called on the runtime for handshakes.
     pub async fn serve(self, listener: Listener) {
         kestrel_net::tcp::limit_unsent(&listener.socket);
-        let api = Arc::new(Api::new(self.routes.clone(), self.runtimes.clone(), Handle::current()));
+        let api = Arc::new(Api::new(
+            self.routes.clone(),
+            self.runtimes.reading.clone(),
+            Handle::current(),
+        ));
         tokio::spawn(self.service.clone().keep_tokens(self.identity.id, listener.tokens.clone()));
         let port = Arc::new(self);
         listener.run(move |stream, handle| port.clone().open(api.clone(), stream, handle)).await
@@ -115,6 +119,7 @@ impl ClientPort {
             self.cluster,
             meter,
             self.known.clone(),
+            self.runtimes.lanes.seat(rand::random::<u32>() as usize),
         ));
         self.connections.inc();
         let life = async {
@@ -132,7 +137,7 @@ impl ClientPort {
         self.connections.dec();
     }
 
-    /// Converses here until a member has shown its key, and from then on on the runtime that settles.
+    /// Converses here until a member has shown its key, and from then on on its lane.
     async fn live(
         self: Arc<Self>,
         api: Arc<Api>,
@@ -152,7 +157,7 @@ impl ClientPort {
         tokio::select! {
             biased;
             reason = connection.until_uncertified() => Err(reason),
-            ended = self.runtimes.settling.clone().run(conversation) => ended.unwrap_or(Ok(())),
+            ended = connection.seat.clone().run(conversation) => ended.unwrap_or(Ok(())),
         }
     }
 
@@ -189,7 +194,7 @@ impl ClientPort {
             tls,
             read_quota: connection.read_quota.clone(),
             frames: is_http2.then(hpack::Frames::new),
-            settling: self.runtimes.settling.clone(),
+            seat: connection.seat.clone(),
             watcher: None,
         };
         if is_http2 {

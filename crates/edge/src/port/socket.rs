@@ -19,7 +19,7 @@ use kestrel_net::{
     arrival::{InputClock, Lag},
     budget::MeasuredStream,
     capped::Capped,
-    settling::Settling,
+    lanes::Seat,
 };
 use tokio::{
     io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf},
@@ -59,7 +59,7 @@ pub(super) struct Socket {
     pub(super) read_quota: Arc<ReadQuota>,
     /// If it carries HTTP/2.
     pub(super) frames: Option<Frames>,
-    pub(super) settling: Arc<Settling>,
+    pub(super) seat: Seat,
     /// `None` while it is a stranger's.
     pub(super) watcher: Option<Watcher>,
 }
@@ -74,13 +74,13 @@ pub(super) struct Watcher {
 impl Socket {
     /// Chooses who watches the socket, which is empty.
     fn choose_watcher(&mut self, context: &Context<'_>) {
-        let (threads, is_beat) =
-            (self.settling.in_use(), self.read_quota.urgency.can_wait(Instant::now()));
-        let wanted = Watcher { runtime: threads.handle.id(), is_beat };
+        let (runtime, is_beat) =
+            (self.seat.runtime(), self.read_quota.urgency.can_wait(Instant::now()));
+        let wanted = Watcher { runtime: runtime.id(), is_beat };
         if self.watcher.is_none_or(|watcher| watcher == wanted) {
             return;
         }
-        let (_entered, beat) = (threads.handle.enter(), is_beat.then(|| threads.beat.clone()));
+        let (_entered, beat) = (runtime.enter(), is_beat.then(|| self.seat.beat().clone()));
         // A failure changes nothing, and any watcher will do.
         if self.tls.get_ref().0.stream.register_here(beat).is_ok() {
             self.watcher = Some(wanted);
@@ -108,7 +108,7 @@ impl AsyncRead for Socket {
             self.tls.get_mut().0.adopt()?;
             self.watcher = Some(Watcher { runtime: Handle::current().id(), is_beat: false });
         }
-        let Self { tls, read_quota, frames, settling, watcher } = &mut *self;
+        let Self { tls, read_quota, frames, seat, watcher } = &mut *self;
         while frames.as_ref().is_none_or(|frames| frames.output.is_empty()) {
             let left = read_quota.quantum_left.load(Relaxed);
             if left == 0 {
@@ -118,7 +118,7 @@ impl AsyncRead for Socket {
             let input = Pin::new(&mut *tls).poll_fill_buf(context);
             let unwatched = || {
                 if watcher.is_some_and(|it| it.is_beat) {
-                    settling.in_use().beat.unwatched()
+                    seat.beat().unwatched()
                 } else {
                     Duration::ZERO
                 }

@@ -1,7 +1,7 @@
 //! Whether a member's connection is read at once, or on the [beat](kestrel_net::beat).
 //!
 //! Only a batch loses nothing by waiting for the beat. So a connection goes on the beat only while it does
-//! nothing but submit small messages.
+//! nothing but submit small messages and follow feeds, for which it sends nothing that is urgent.
 
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,7 @@ impl Urgency {
         Self(Mutex::new(State { open_reads: 0, urgent_until: now + AFTER_CONNECTING, bytes: 0 }))
     }
 
-    /// A call has begun that does not submit.
+    /// A call has begun that neither submits nor follows a feed.
     pub(super) fn begin_read(&self) {
         self.0.lock().open_reads += 1;
     }
@@ -70,7 +70,7 @@ mod tests {
         assert!(!urgency.can_wait(now) && urgency.can_wait(now + AFTER_BULK));
         urgency.begin_read();
         let later = now + 9 * AFTER_READ;
-        assert!(!urgency.can_wait(later), "a feed is open");
+        assert!(!urgency.can_wait(later), "a read is open");
         urgency.end_read(later);
         assert!(!urgency.can_wait(later + AFTER_READ / 2) && urgency.can_wait(later + AFTER_READ));
     }

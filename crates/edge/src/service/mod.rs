@@ -8,6 +8,7 @@
 //! access    who is calling, and the one way to look at the state on their behalf
 //! keys      checks of keys that are not yet known to be good
 //! submit    batches in, answers out
+//! signatures  checks those of many streams together
 //! roster    the check of a change of the voters
 //! state     reads of the final state
 //! balances  all balances at one height
@@ -39,6 +40,7 @@ mod listings;
 mod live_feeds;
 mod payments;
 mod roster;
+mod signatures;
 mod state;
 mod status;
 mod stream_watcher;

@@ -6,22 +6,27 @@
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 
-use futures_util::{Stream, StreamExt};
+use futures_util::{
+    Stream, StreamExt,
+    future::poll_fn,
+    stream::{self, BoxStream},
+};
 use kestrel_admission::{Refusal, Session, Taken, retry_some};
 use kestrel_api::{KEEP_ALIVE, Problem, ProblemCode, pb};
 use kestrel_net::{
     arrival,
-    budget::{Lease, Meter},
+    budget::{Lease, Meter, Work},
+    gate::Gate,
     usage::{Party, Resource},
 };
 use kestrel_replica::NamedSince;
 use kestrel_types::{Answer, Batch, ClientId, Denial, Identity, MemberKey};
 use tokio::{
-    sync::{mpsc, watch},
+    sync::mpsc,
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use super::{Service, access::bad_key, retired, retryable, stream_watcher::Pass};
+use super::{Service, access::bad_key, retired, retryable, signatures, stream_watcher::Pass};
 use crate::replica::Ended;
 
 /// How long a batch outside a stream waits for its answers.
@@ -202,6 +207,11 @@ impl Service {
         if !self.stream_watcher.is_serving() {
             routing.mark_changed();
         }
+        let mut revoked = pass.revoked.clone();
+        let revocation = stream::once(async move { (revoked.changed().await, Alert::Revoked).1 });
+        let reroutings = stream::unfold(routing, |mut routing| async {
+            routing.changed().await.ok().map(|()| (Alert::Rerouted, routing))
+        });
         let service = self.clone();
         Ok(SubmitStream {
             sender: key.identity,
@@ -210,15 +220,18 @@ impl Service {
                 .guarded_by(move |batch| service.check_rosters(batch))
                 .obeying_keep_alive(obeys_keep_alive),
             inbound,
-            lease: meter.map(|meter| meter.lease(0)),
+            lease: meter.as_ref().map(|meter| meter.lease(0)),
+            meter,
+            has_yielded: false,
             arrived_at: arrival::current(),
             ending: None,
             failure: None,
             done,
             finished,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
-            routing,
-            pass,
+            alerts: stream::select(revocation, reroutings).boxed(),
+            alerts_gate: Gate::default(),
+            _pass: pass,
             service: self.clone(),
         })
     }
@@ -230,7 +243,10 @@ pub(crate) struct SubmitStream<I> {
     sender: Identity,
     session: Session,
     inbound: I,
+    meter: Option<Arc<Meter>>,
     lease: Option<Lease>,
+    /// Whether the other streams have run since the present turn began.
+    has_yielded: bool,
     /// When the last message did.
     arrived_at: std::time::Instant,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
@@ -241,8 +257,16 @@ pub(crate) struct SubmitStream<I> {
     done: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
     keep_alive: Pin<Box<Sleep>>,
-    routing: watch::Receiver<(kestrel_types::Epoch, u16)>,
-    pass: Pass,
+    alerts: BoxStream<'static, Alert>,
+    alerts_gate: Gate,
+    _pass: Pass,
+}
+
+/// What seldom happens to a stream.
+enum Alert {
+    Revoked,
+    /// The replicas that serve have changed, which the member must hear at once.
+    Rerouted,
 }
 
 /// A batch that has come to its end.
@@ -255,14 +279,14 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
             if let Some(ended) = self.failure.take().or_else(|| self.may_go_on().err()) {
                 return Some(Err(ended));
             }
-            self.admit();
+            self.admit().await;
             if self.session.has_news() {
                 break;
             }
             if let (false, Some(ending)) = (self.session.owes(), &mut self.ending) {
                 return std::mem::replace(ending, Ok(())).err().map(Err);
             }
-            if self.session.end_turn() {
+            if self.session.end_turn() && !std::mem::take(&mut self.has_yielded) {
                 tokio::task::yield_now().await;
             }
             let keep_alive_at = self
@@ -273,16 +297,25 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                 .and_then(|at| self.service.gateway.instant(at))
                 .map(Instant::from_std);
             if let Some(at) = keep_alive_at.filter(|at| *at != self.keep_alive.deadline()) {
-                // A new timer, since the old one may belong to a runtime that the stream has left.
-                self.keep_alive.set(tokio::time::sleep_until(at));
+                if self.keep_alive.is_elapsed() {
+                    // A new timer, since the old one may belong to a lane that the stream has left.
+                    self.keep_alive.set(tokio::time::sleep_until(at));
+                } else {
+                    self.keep_alive.as_mut().reset(at);
+                }
             }
+            let alert = poll_fn(|context| {
+                self.alerts_gate.poll(context, |context| self.alerts.poll_next_unpin(context))
+            });
             let open = self.ending.is_none();
             // Reading comes before replying, since what is read has the whole pipeline ahead of it.
             // The credit bounds how long that lasts.
             tokio::select! {
                 biased;
-                _ = self.pass.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
-                Ok(()) = self.routing.changed() => break,
+                Some(alert) = alert => match alert {
+                    Alert::Revoked => _ = self.ending.get_or_insert_with(|| Err(bad_key())),
+                    Alert::Rerouted => break,
+                },
                 () = &mut self.keep_alive, if keep_alive_at.is_some() => break,
                 message = self.inbound.next(), if open && self.session.has_room() => match message {
                     Some(Ok(message)) => self.receive(message),
@@ -293,7 +326,6 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                 () = std::future::ready(()), if self.session.needs_verifying() => {}
             }
         }
-        self.routing.mark_unchanged();
         self.resize_lease();
         let gateway = &self.service.gateway;
         let (now, connections) = (gateway.monotonic(), gateway.connections());
@@ -328,12 +360,25 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     }
 
     /// Gives the replica all the batches that can go in now.
-    fn admit(&mut self) {
-        let gateway = &self.service.gateway;
+    async fn admit(&mut self) {
         while self.session.is_waiting() && self.may_go_on().is_ok() {
-            if let Err(refusal) = self.session.verify() {
-                self.ending = Some(Err(gateway.refuse(self.sender.member, refusal).into()));
+            if let Some(signature) = self.session.next_signature() {
+                self.resize_lease();
+                let Ok((verdict, cost)) = signatures::verify(signature).await else { break };
+                self.has_yielded = true;
+                if let Some(meter) = &self.meter {
+                    meter.cpu(Work::Settling).charge(std::time::Instant::now(), cost);
+                }
+                if let Err(refusal) = self.session.verified(verdict) {
+                    let refusal = self.service.gateway.refuse(self.sender.member, refusal);
+                    self.ending = Some(Err(refusal.into()));
+                }
+                // The replica may have been closed meanwhile.
+                if self.may_go_on().is_err() {
+                    break;
+                }
             }
+            let gateway = &self.service.gateway;
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
                 Some(Ok((taken, submission))) => {

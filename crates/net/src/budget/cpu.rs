@@ -123,7 +123,8 @@ impl CpuBudget {
         }
     }
 
-    fn charge(&self, at: Instant, spent: Duration) {
+    /// Charges for work that began `at` that time.
+    pub fn charge(&self, at: Instant, spent: Duration) {
         let (mut bucket, at) = (self.bucket.lock(), at - self.process_clock);
         bucket.charge(at, spent.as_secs_f64());
         self.was_in_debt.store(bucket.left(at) < 0.0, Relaxed);
@@ -168,14 +169,15 @@ pub async fn in_turns<F: Future, T: Future, R>(
 
 /// Measures CPU time by the wall clock, which needs no system call. Only a long interval is checked
 /// against the thread's own clock, so that nobody is charged for a machine that is busy.
-struct Stopwatch {
+pub struct Stopwatch {
     started: Instant,
     /// The thread's CPU time, at most [`PREEMPTION_MIN`] before that.
     thread_time: Duration,
 }
 
 impl Stopwatch {
-    fn start() -> Self {
+    /// It must be read on the same thread.
+    pub fn start() -> Self {
         thread_local!(static READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) });
         let started = Instant::now();
         let recent = READING.get().filter(|(at, _)| started - *at < PREEMPTION_MIN);
@@ -184,7 +186,8 @@ impl Stopwatch {
         Self { started, thread_time: reading.1 }
     }
 
-    fn cpu_time(&self) -> Duration {
+    /// Since the start.
+    pub fn cpu_time(&self) -> Duration {
         match self.started.elapsed() {
             short if short < PREEMPTION_MIN => short,
             long => long.min(thread_time() - self.thread_time),
