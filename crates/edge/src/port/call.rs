@@ -40,7 +40,7 @@ const LARGE_DECODES_MAX: usize = 2;
 pub(super) const SUBMIT_STREAM: &str = "/kestrel.v1.Ledger/Submit";
 const FEED_STREAM: &str = "/kestrel.v1.Ledger/Feed";
 /// What a chunk of a response takes besides its bytes.
-pub(super) const CHUNK_BYTES: usize = 256;
+const CHUNK_BYTES: usize = 256;
 
 /// Where members' work runs.
 #[derive(Clone)]
@@ -94,12 +94,11 @@ impl Drop for Charge {
     }
 }
 
-/// Part of a response. It is charged until the HTTP library has written it, and drops it.
+/// Part of a response. It is charged until it has been framed or written, and is dropped.
 pub(super) struct Chunk {
     bytes: Bytes,
     _lease: Lease,
     _call: Arc<Charge>,
-    _counted: Arc<()>,
 }
 
 impl Api {
@@ -189,8 +188,7 @@ impl Call {
 
     pub(super) fn chunk(&self, bytes: Bytes) -> Chunk {
         let lease = self.connection.meter.lease(CHUNK_BYTES + bytes.len());
-        let counted = self.connection.chunks.clone();
-        Chunk { bytes, _lease: lease, _call: self.charge.clone(), _counted: counted }
+        Chunk { bytes, _lease: lease, _call: self.charge.clone() }
     }
 }
 

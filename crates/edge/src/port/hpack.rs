@@ -11,14 +11,10 @@ use std::io;
 
 use bytes::{Buf, BufMut, BytesMut};
 
-const PREFACE_BYTES: usize = 24;
-const FRAME_HEADER_BYTES: usize = 9;
-const HEADERS: u8 = 1;
-const SETTINGS: u8 = 4;
-const CONTINUATION: u8 = 9;
-const ACK: u8 = 0x1;
-const PADDED: u8 = 0x8;
-const PRIORITY: u8 = 0x20;
+use super::frame::{
+    ACK, CONTINUATION, HEAD_BYTES, HEADERS, PADDED, PREFACE_BYTES, PRIORITY, SETTINGS, broken,
+};
+
 const PRIORITY_BYTES: usize = 5;
 /// A dynamic table size update to zero (RFC 7541, section 6.3).
 const EMPTY_THE_TABLE: u8 = 0x20;
@@ -44,6 +40,11 @@ impl Frames {
         Self { head, rest_bytes: PREFACE_BYTES, unacknowledged_bytes: Some(0), output }
     }
 
+    /// Whether the caller has acknowledged the replica's settings.
+    pub(super) fn is_acknowledged(&self) -> bool {
+        self.unacknowledged_bytes.is_none()
+    }
+
     /// Passes `input` on to the output. It fails if the connection must close.
     pub(super) fn push(&mut self, mut input: &[u8]) -> io::Result<()> {
         self.unacknowledged_bytes = self.unacknowledged_bytes.map(|bytes| bytes + input.len());
@@ -64,7 +65,7 @@ impl Frames {
     }
 
     fn pass_head_if_whole(&mut self) -> io::Result<()> {
-        let Some((header, prefix)) = self.head.split_at_checked(FRAME_HEADER_BYTES) else {
+        let Some((header, prefix)) = self.head.split_at_checked(HEAD_BYTES) else {
             return Ok(());
         };
         let (length, kind, flags) = ((&header[..3]).get_uint(3), header[3], header[4]);
@@ -94,15 +95,10 @@ impl Frames {
     }
 }
 
-fn broken(why: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, why)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const DATA: u8 = 0;
+    use crate::port::frame::DATA;
 
     fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
         [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 1], payload].concat()

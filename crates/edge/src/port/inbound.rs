@@ -12,24 +12,29 @@ use std::{
     time::Instant,
 };
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use h2::RecvStream;
 use http_body::{Body, Frame};
-use kestrel_net::{arrival, budget::Lease};
+use kestrel_net::{arrival, budget::Lease, gate::Gate};
 use parking_lot::Mutex;
 use tonic::Status;
 
-/// The most that a handler is given at once. No HTTP/2 frame is longer.
-const FRAME_BYTES_MAX: usize = 16 << 10;
+use super::{call::Chunk, frame::PAYLOAD_BYTES_MAX, wire::Tap};
+
+/// The most that a handler is given at once.
+const FRAME_BYTES_MAX: usize = PAYLOAD_BYTES_MAX;
 
 /// The handler's end.
-pub(super) struct Inbound(Arc<Mutex<Received>>);
+pub(super) struct Inbound<B: Buf = Chunk>(Arc<Mutex<Received<B>>>);
 
 /// The other end. It holds nothing once the handler has dropped the body.
-pub(super) struct Pump(Weak<Mutex<Received>>);
+pub(super) struct Pump<B: Buf>(Weak<Mutex<Received<B>>>);
 
-struct Received {
+struct Received<B: Buf> {
     stream: RecvStream,
+    stream_gate: Gate,
+    /// What it has follows all that `stream` has.
+    tap: Option<Tap<B>>,
     /// In pieces, each with the time at which it began to arrive.
     unread: VecDeque<(Instant, BytesMut)>,
     lease: Lease,
@@ -39,33 +44,52 @@ struct Received {
     reader: Option<Waker>,
 }
 
-pub(super) fn split(stream: RecvStream, lease: Lease) -> (Inbound, Pump) {
-    let received = Received { stream, unread: VecDeque::new(), lease, end: None, reader: None };
+pub(super) fn split<B: Buf>(
+    stream: RecvStream,
+    tap: Option<Tap<B>>,
+    lease: Lease,
+) -> (Inbound<B>, Pump<B>) {
+    let (stream_gate, unread, end, reader) = Default::default();
+    let received = Received { stream, stream_gate, tap, unread, lease, end, reader };
     let received = Arc::new(Mutex::new(received));
     let pump = Pump(Arc::downgrade(&received));
     (Inbound(received), pump)
 }
 
-impl Pump {
+/// Adds `bytes` to the pieces, of which it fills the last if they fit.
+fn append(unread: &mut VecDeque<(Instant, BytesMut)>, arrived_at: Instant, bytes: &[u8]) {
+    for piece in bytes.chunks(FRAME_BYTES_MAX) {
+        match unread.back_mut() {
+            Some((_, last)) if last.len() + piece.len() <= FRAME_BYTES_MAX => {
+                last.extend_from_slice(piece)
+            }
+            _ => unread.push_back((arrived_at, piece.into())),
+        }
+    }
+}
+
+impl<B: Buf> Pump<B> {
     /// Takes all that has arrived. It did so at `arrived_at`.
     pub(super) fn poll(&self, context: &mut Context<'_>, arrived_at: Instant) {
         let Some(received) = self.0.upgrade() else { return };
-        let Received { stream, unread, lease, end, reader } = &mut *received.lock();
+        let Received { stream, stream_gate, tap, unread, lease, end, reader } =
+            &mut *received.lock();
+        let take_tapped = || tap.as_ref().map(|tap| tap.take(context.waker())).unwrap_or_default();
+        // Taken first, since the connection may be giving both more meanwhile, on another thread.
+        let mut tapped = take_tapped();
         while end.is_none()
-            && let Poll::Ready(data) = stream.poll_data(context)
+            && let Poll::Ready(data) = stream_gate.poll(context, |it| stream.poll_data(it))
         {
             match data {
-                Some(Ok(bytes)) => match unread.back_mut() {
-                    Some((_, last)) if last.len() + bytes.len() <= FRAME_BYTES_MAX => {
-                        last.extend_from_slice(&bytes)
-                    }
-                    _ if bytes.is_empty() => {}
-                    _ => unread.push_back((arrived_at, bytes[..].into())),
-                },
+                Some(Ok(bytes)) => append(unread, arrived_at, &bytes),
                 Some(Err(error)) => *end = Some(Err(error)),
-                None => *end = Some(Ok(())),
+                None => {
+                    tapped.extend_from_slice(&take_tapped());
+                    *end = Some(Ok(()));
+                }
             }
         }
+        append(unread, arrived_at, &tapped);
         // A little is part of what every call is charged.
         let held_bytes: usize = unread.iter().map(|(_, piece)| piece.capacity()).sum();
         lease.resize(held_bytes.saturating_sub(FRAME_BYTES_MAX / 4));
@@ -78,7 +102,7 @@ impl Pump {
     }
 }
 
-impl Drop for Pump {
+impl<B: Buf> Drop for Pump<B> {
     fn drop(&mut self) {
         let Some(received) = self.0.upgrade() else { return };
         let mut received = received.lock();
@@ -87,7 +111,7 @@ impl Drop for Pump {
     }
 }
 
-impl Body for Inbound {
+impl<B: Buf> Body for Inbound<B> {
     type Data = Bytes;
     type Error = Status;
 
@@ -95,7 +119,7 @@ impl Body for Inbound {
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let Received { stream, unread, lease, end, reader } = &mut *self.0.lock();
+        let Received { stream, tap, unread, lease, end, reader, .. } = &mut *self.0.lock();
         let Some((arrived_at, bytes)) = unread.pop_front() else {
             let Some(end) = end else {
                 *reader = Some(context.waker().clone());
@@ -109,7 +133,10 @@ impl Body for Inbound {
             unread.shrink_to(4);
         }
         arrival::renew(arrived_at);
-        _ = stream.flow_control().release_capacity(bytes.len());
+        let through_h2 = tap.as_ref().map_or(bytes.len(), |tap| tap.release(bytes.len()));
+        if through_h2 > 0 {
+            _ = stream.flow_control().release_capacity(through_h2);
+        }
         Poll::Ready(Some(Ok(Frame::data(bytes.freeze()))))
     }
 }
@@ -152,7 +179,7 @@ mod tests {
             ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()),
         );
         let (mut sender, stream) = open_stream().await;
-        let (mut body, pump) = split(stream, meter.lease(0));
+        let (mut body, pump) = split::<Bytes>(stream, None, meter.lease(0));
         let dates = [1, 2, 3].map(|seconds| Instant::now() + Duration::from_secs(seconds));
         for date in dates {
             let held_before = meter.held_bytes();

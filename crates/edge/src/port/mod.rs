@@ -9,13 +9,16 @@
 //! reading      its other calls, with the encoding of their responses
 //! ```
 //!
-//! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them, [`socket`] and
+//! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them. The [`framer`] keeps the messages of
+//! open streams away from `h2`, and [`wire`] joins it to the socket. [`socket`] and
 //! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet,
 //! [`hpack`] keeps `h2` from holding on to old input, [`head`] bounds a response's headers, and
 //! [`urgency`] says when input can wait.
 
 mod call;
 mod connection;
+mod frame;
+mod framer;
 mod head;
 mod hpack;
 mod http1;
@@ -24,6 +27,7 @@ mod inbound;
 mod socket;
 mod upload;
 mod urgency;
+mod wire;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -193,7 +197,6 @@ impl ClientPort {
         let socket = Socket {
             tls,
             read_quota: connection.read_quota.clone(),
-            frames: is_http2.then(hpack::Frames::new),
             seat: connection.seat.clone(),
             watcher: None,
         };

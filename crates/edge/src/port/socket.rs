@@ -14,7 +14,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Buf;
 use kestrel_net::{
     arrival::{InputClock, Lag},
     budget::MeasuredStream,
@@ -27,7 +26,7 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{hpack::Frames, urgency::Urgency};
+use super::urgency::Urgency;
 
 /// A read counts as at least this many bytes, because each TLS record has a cost of its own.
 const READ_BYTES_MIN: usize = 64;
@@ -57,8 +56,6 @@ impl ReadQuota {
 pub(super) struct Socket {
     pub(super) tls: TlsStream<Capped<MeasuredStream>>,
     pub(super) read_quota: Arc<ReadQuota>,
-    /// If it carries HTTP/2.
-    pub(super) frames: Option<Frames>,
     pub(super) seat: Seat,
     /// `None` while it is a stranger's.
     pub(super) watcher: Option<Watcher>,
@@ -108,44 +105,31 @@ impl AsyncRead for Socket {
             self.tls.get_mut().0.adopt()?;
             self.watcher = Some(Watcher { runtime: Handle::current().id(), is_beat: false });
         }
-        let Self { tls, read_quota, frames, seat, watcher } = &mut *self;
-        while frames.as_ref().is_none_or(|frames| frames.output.is_empty()) {
-            let left = read_quota.quantum_left.load(Relaxed);
-            if left == 0 {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
-            }
-            let input = Pin::new(&mut *tls).poll_fill_buf(context);
-            let unwatched = || {
-                if watcher.is_some_and(|it| it.is_beat) {
-                    seat.beat().unwatched()
-                } else {
-                    Duration::ZERO
-                }
-            };
-            read_quota.input.note_read(input.is_ready(), unwatched);
-            let Poll::Ready(input) = input? else {
-                self.choose_watcher(context);
-                return Poll::Pending;
-            };
-            let bytes = input.len().min(buffer.remaining()).min(left);
-            match frames {
-                Some(frames) => frames.push(&input[..bytes])?,
-                None => buffer.put_slice(&input[..bytes]),
-            }
-            Pin::new(&mut *tls).consume(bytes);
-            read_quota.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
-            read_quota.bytes.fetch_add(bytes, Relaxed);
-            read_quota.urgency.note_input(bytes);
-            if bytes == 0 || frames.is_none() {
-                break;
-            }
+        let Self { tls, read_quota, seat, watcher } = &mut *self;
+        let left = read_quota.quantum_left.load(Relaxed);
+        if left == 0 {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
         }
-        if let Some(Frames { output, .. }) = frames {
-            let bytes = output.len().min(buffer.remaining());
-            buffer.put_slice(&output[..bytes]);
-            output.advance(bytes);
-        }
+        let input = Pin::new(&mut *tls).poll_fill_buf(context);
+        let unwatched = || {
+            if watcher.is_some_and(|it| it.is_beat) {
+                seat.beat().unwatched()
+            } else {
+                Duration::ZERO
+            }
+        };
+        read_quota.input.note_read(input.is_ready(), unwatched);
+        let Poll::Ready(input) = input? else {
+            self.choose_watcher(context);
+            return Poll::Pending;
+        };
+        let bytes = input.len().min(buffer.remaining()).min(left);
+        buffer.put_slice(&input[..bytes]);
+        Pin::new(&mut *tls).consume(bytes);
+        read_quota.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
+        read_quota.bytes.fetch_add(bytes, Relaxed);
+        read_quota.urgency.note_input(bytes);
         Poll::Ready(Ok(()))
     }
 }

@@ -1,0 +1,274 @@
+//! Joins a [`Framer`] to its socket, to `h2` and to the calls.
+//!
+//! The connection's task [drives](Wire::drive) it. `h2` has a [`Pipe`] in place of the socket, and is polled only
+//! when it has something to do. Whatever has been framed when the task runs leaves in one write.
+
+use std::{
+    io,
+    mem::MaybeUninit,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+};
+
+use bytes::{Buf, BytesMut};
+use futures_util::future::poll_fn;
+use kestrel_net::gate::Gate;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::framer::Framer;
+
+const READ_BYTES_MAX: usize = 4 << 10;
+/// The task yields after this many writes.
+const WRITES_MAX: usize = 8;
+
+/// The connection's end.
+pub(super) struct Wire<S, B> {
+    socket: S,
+    shared: Arc<Mutex<Shared<B>>>,
+    h2: Gate,
+    /// What is being written. It is out of the lock, so that no call waits for a system call.
+    unwritten: Vec<u8>,
+    is_flushed: bool,
+}
+
+/// What `h2` has in place of the socket. The wire polls `h2` again when it can go on, so this keeps no waker.
+pub(super) struct Pipe<B>(Arc<Mutex<Shared<B>>>);
+
+/// Where a call writes its response's body.
+pub(super) struct Outlet<B> {
+    shared: Arc<Mutex<Shared<B>>>,
+    stream: u32,
+}
+
+/// Where a call reads the input that has bypassed `h2`.
+pub(super) struct Tap<B: Buf>(Outlet<B>);
+
+struct Shared<B> {
+    framer: Framer<B>,
+    task: Option<Waker>,
+    /// Whether `h2` has read all that there is for it, and has asked for more.
+    wants_input: bool,
+    has_input_ended: bool,
+    /// Once set, the socket is left alone.
+    failure: Option<io::ErrorKind>,
+    shutdown: Shutdown,
+}
+
+#[derive(PartialEq)]
+enum Shutdown {
+    NotAsked,
+    Asked,
+    Done,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
+    pub(super) fn new(socket: S) -> (Self, Pipe<B>) {
+        let shared = Arc::new(Mutex::new(Shared {
+            framer: Framer::new(),
+            task: None,
+            wants_input: false,
+            has_input_ended: false,
+            failure: None,
+            shutdown: Shutdown::NotAsked,
+        }));
+        let pipe = Pipe(shared.clone());
+        let (h2, unwritten) = Default::default();
+        (Self { socket, shared, h2, unwritten, is_flushed: true }, pipe)
+    }
+
+    pub(super) fn outlet(&self, stream: u32) -> Outlet<B> {
+        Outlet { shared: self.shared.clone(), stream }
+    }
+
+    /// See [`Framer::tap`].
+    pub(super) fn tap(&self, stream: u32) -> Tap<B> {
+        self.shared.lock().framer.tap(stream);
+        Tap(self.outlet(stream))
+    }
+
+    /// Runs a future of `h2`'s, and reads and writes the socket meanwhile.
+    pub(super) async fn drive<F: Future>(&mut self, future: F) -> F::Output {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            self.shared.lock().task = None;
+            loop {
+                if let Poll::Ready(output) = self.h2.poll(context, |it| future.as_mut().poll(it)) {
+                    // Its caller may take long to come back, and the responses so far need not wait.
+                    if let Poll::Ready(Err(error)) = self.poll_write(context) {
+                        self.shared.lock().failure = Some(error.kind());
+                    }
+                    return Poll::Ready(output);
+                }
+                let read = self.poll_read(context);
+                let progress = if read.is_ready() { read } else { self.poll_write(context) };
+                if let Err(error) = ready!(progress) {
+                    self.shared.lock().failure = Some(error.kind());
+                }
+                self.h2.open();
+            }
+        })
+        .await
+    }
+
+    /// Ready once `h2` has something to read.
+    fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let shared = self.shared.lock();
+        if !shared.wants_input || shared.failure.is_some() {
+            return Poll::Pending;
+        }
+        drop(shared);
+        let mut space = [MaybeUninit::uninit(); READ_BYTES_MAX];
+        loop {
+            let mut input = ReadBuf::uninit(&mut space);
+            let read = ready!(Pin::new(&mut self.socket).poll_read(context, &mut input));
+            let shared = &mut *self.shared.lock();
+            shared.has_input_ended = input.filled().is_empty() && read.is_ok();
+            let received = read.and_then(|()| shared.framer.receive(input.filled()));
+            if received.is_err() || shared.has_input_ended || !shared.framer.to_h2.output.is_empty()
+            {
+                shared.wants_input = false;
+                return Poll::Ready(received);
+            }
+        }
+    }
+
+    /// Ready once `h2` can go on with what it was waiting to write.
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        for _ in 0..WRITES_MAX {
+            let mut shared = self.shared.lock();
+            shared.task.get_or_insert_with(|| context.waker().clone());
+            if shared.failure.is_some() || shared.shutdown == Shutdown::Done {
+                return Poll::Pending;
+            }
+            if self.unwritten.is_empty() {
+                shared.framer.swap_output(&mut self.unwritten);
+            }
+            if shared.framer.has_room_for_h2() {
+                return Poll::Ready(Ok(()));
+            }
+            let is_closing = shared.shutdown == Shutdown::Asked;
+            drop(shared);
+            let socket = Pin::new(&mut self.socket);
+            if !self.unwritten.is_empty() {
+                self.is_flushed = false;
+                match ready!(socket.poll_write(context, &self.unwritten))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    written => _ = self.unwritten.drain(..written),
+                }
+            } else if is_closing {
+                ready!(socket.poll_shutdown(context))?;
+                self.shared.lock().shutdown = Shutdown::Done;
+                return Poll::Ready(Ok(()));
+            } else {
+                if !self.is_flushed {
+                    ready!(socket.poll_flush(context))?;
+                    self.is_flushed = true;
+                }
+                return Poll::Pending;
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+}
+
+impl<B> Shared<B> {
+    fn check(&self) -> io::Result<()> {
+        self.failure.map_or(Ok(()), |kind| Err(kind.into()))
+    }
+}
+
+impl<B: Buf> AsyncRead for Pipe<B> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let shared = &mut *self.0.lock();
+        shared.check()?;
+        let input = &mut shared.framer.to_h2.output;
+        shared.wants_input = input.is_empty() && !shared.has_input_ended;
+        let bytes = input.len().min(buffer.remaining());
+        buffer.put_slice(&input[..bytes]);
+        input.advance(bytes);
+        if shared.wants_input { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+}
+
+impl<B: Buf> AsyncWrite for Pipe<B> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        frames: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let shared = &mut *self.0.lock();
+        shared.check()?;
+        match shared.framer.send_for_h2(frames)? {
+            true => Poll::Ready(Ok(frames.len())),
+            false => Poll::Pending,
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.0.lock().check())
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let shared = &mut *self.0.lock();
+        shared.check()?;
+        if shared.shutdown == Shutdown::Done {
+            return Poll::Ready(Ok(()));
+        }
+        shared.framer.close_all();
+        (shared.shutdown, shared.wants_input) = (Shutdown::Asked, false);
+        Poll::Pending
+    }
+}
+
+impl<B: Buf> Outlet<B> {
+    /// Waits until all that was sent has been framed. `None` if the stream has been reset.
+    pub(super) async fn flush(&self) -> Option<()> {
+        poll_fn(|context| self.shared.lock().framer.poll_sent(self.stream, context.waker())).await
+    }
+
+    /// Waits likewise for what came before `bytes`, but not for them.
+    pub(super) async fn send(&self, bytes: B) -> Option<()> {
+        self.flush().await?;
+        self.change(|framer| framer.send(self.stream, bytes));
+        Some(())
+    }
+
+    /// Wakes the connection's task if the change leaves anything to write.
+    fn change<T>(&self, change: impl FnOnce(&mut Framer<B>) -> T) -> T {
+        let mut shared = self.shared.lock();
+        let result = change(&mut shared.framer);
+        let has_output = shared.framer.fill_output();
+        let task = shared.task.take_if(|_| has_output);
+        drop(shared);
+        task.into_iter().for_each(Waker::wake);
+        result
+    }
+}
+
+impl<B: Buf> Tap<B> {
+    /// See [`Framer::take_input`].
+    pub(super) fn take(&self, reader: &Waker) -> BytesMut {
+        self.0.shared.lock().framer.take_input(self.0.stream, reader)
+    }
+
+    /// See [`Framer::release`].
+    pub(super) fn release(&self, bytes: usize) -> usize {
+        self.0.change(|framer| framer.release(self.0.stream, bytes))
+    }
+}
+
+impl<B: Buf> Drop for Tap<B> {
+    fn drop(&mut self) {
+        self.0.change(|framer| framer.untap(self.0.stream));
+    }
+}
+
+#[cfg(test)]
+mod tests;
