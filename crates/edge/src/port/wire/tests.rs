@@ -270,9 +270,12 @@ async fn random_frames_cut_anywhere_mean_the_same_as_to_h2_alone() {
         let (mut pieces, mut newest) = (vec![greeting(), acknowledgement, open(1)], 1);
         for _ in 0..random.random_range(1..40) {
             let mut whole = random_frame(&mut random, &mut newest);
+            // `h2` alone hangs up on a length that is too long before it has the rest of the head.
+            let is_too_long = whole.len() > frame::HEAD_BYTES + frame::PAYLOAD_BYTES_MAX;
+            let early = if is_too_long { 0 } else { seed as usize % 5 };
             let cut_max = if random.random() { whole.len() } else { frame::HEAD_BYTES };
             let rest = whole.split_off(random.random_range(0..=cut_max));
-            pieces.last_mut().unwrap().extend(whole.drain(..whole.len().min(seed as usize % 5)));
+            pieces.last_mut().unwrap().extend(whole.drain(..whole.len().min(early)));
             pieces.extend([whole, rest]);
         }
         let mut outcomes = Vec::new();
