@@ -10,14 +10,14 @@ use kestrel_client::{Completion, Error, FeedEvent, protocol::Origin};
 use kestrel_types::{EventKind, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Request, Seq};
 
 use super::{
-    tally::Tally,
+    tally::{Fate, Tally},
     told::{Step, Told, Verdict},
     traffic::{Due, RowId, Traffic},
 };
 use crate::model::Payment;
 
 /// Marks the tag of a reaction. Its row is in the lower bits.
-const REACTION_TAG: u64 = 1 << RowId::BITS;
+pub(super) const REACTION_TAG: u64 = 1 << RowId::BITS;
 
 /// The row of the offer that a request with this tag reacts to, if it is a reaction.
 pub(super) fn reaction_of(tag: u64) -> Option<RowId> {
@@ -46,6 +46,8 @@ pub(super) struct Desk {
     pub(super) has_feed: bool,
     /// Whether this machine sends for all members, so that a payer can await its payee's notice.
     pub(super) has_every_payee: bool,
+    /// Whether some payees read no feed, and must be told the [`Fate`] of each offer.
+    pub(super) notes_fates: bool,
 }
 
 impl Desk {
@@ -76,6 +78,7 @@ impl Desk {
 
     pub(super) fn complete(&self, completions: &[Completion]) {
         let (at_us, mut ended) = (self.tally.now_us(), completions.len() as u64);
+        let mut fates = Vec::new();
         self.noting(|told| {
             for Completion { tag, result } in completions {
                 let row = *tag as RowId;
@@ -92,7 +95,9 @@ impl Desk {
                     matches!(verdict, None | Some(Verdict::Decided(Outcome::Refused(_), _)));
                 if is_unmade && step == Step::Answer && self.is_first_such_offer(row) {
                     ended += self.awaited_for_new_row() - 1;
-                    self.tally.refused.lock().push(row);
+                }
+                if self.notes_fates && step == Step::Answer {
+                    fates.push(Fate { offer: row, is_made: !is_unmade });
                 }
                 let (member, is_intact) = (self.member, true);
                 told.extend(verdict.map(|it| Told {
@@ -105,6 +110,9 @@ impl Desk {
                 }));
             }
         });
+        if !fates.is_empty() {
+            self.tally.fates.lock().append(&mut fates);
+        }
         self.tally.ended.fetch_add(ended, SeqCst);
     }
 

@@ -187,14 +187,14 @@ async fn drain(
     const INTERVAL: Duration = Duration::from_millis(25);
     let (tally, waits_until_us) = (load.tally.clone(), load.traffic.waits_until_us());
     let (mut awaited, mut ended, mut height, mut progress_at) = (0, 0, Height(0), Instant::now());
-    let mut refused = Vec::new();
+    let mut fates = Vec::new();
     loop {
         tokio::time::sleep(INTERVAL).await;
         let (now_us, end_us, ended_before) = (tally.now_us(), tally.end_us(), ended);
         let mut is_offering = now_us < end_us;
-        let theirs = others.progress(&tally, &std::mem::take(&mut refused)).await?;
+        let theirs = others.progress(&tally, &std::mem::take(&mut fates)).await?;
         for one in theirs.into_iter().chain([processes::Progress::of(load)]) {
-            refused.extend(one.news.refused);
+            fates.extend(one.news.fates);
             is_offering |= one.is_offering;
             (awaited, ended) = (awaited + one.news.awaited, ended + one.news.ended);
             height = one.news.bundles.iter().fold(height, |highest, it| highest.max(it.height));

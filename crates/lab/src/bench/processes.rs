@@ -33,8 +33,7 @@ use super::{
     monitor::OwnCpu,
     one_site,
     readers::ReadCounts,
-    tally::{News, Tally},
-    traffic::RowId,
+    tally::{Fate, News, Tally},
     venue::Venue,
 };
 use crate::cluster::site_of;
@@ -55,9 +54,9 @@ struct Briefing {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
-    /// Offer no row that is due from `end_us` on, and send the [`Progress`]. These offers have been `refused` since
-    /// the last such order.
-    Report { end_us: u64, since: Option<Height>, refused: Vec<RowId> },
+    /// Offer no row that is due from `end_us` on, and send the [`Progress`]. The `fates` are new since the last
+    /// such order.
+    Report { end_us: u64, since: Option<Height>, fates: Vec<Fate> },
     /// Read the feeds through this height, and send the [`Results`].
     Finish(Height),
 }
@@ -210,6 +209,7 @@ impl Processes {
             let mut channel = Channel::new(input, output);
             let briefing = one_site::Briefing {
                 words: words.clone(),
+                replica: *id,
                 members: members
                     .iter()
                     .skip(nth)
@@ -247,18 +247,18 @@ impl Processes {
         try_join_all(self.channels().map(|it| it.send(&start))).await.map(drop)
     }
 
-    /// Passes on the tally's end, its `since` and the offers that were `refused`, and asks how each stands.
+    /// Passes on the tally's end, its `since` and the `fates` of offers, and asks how each stands.
     pub(super) async fn progress(
         &mut self,
         tally: &Tally,
-        refused: &[RowId],
+        fates: &[Fate],
     ) -> Result<Vec<Progress>> {
         let ask = async |channel: &mut Channel| {
             channel
                 .send(&Order::Report {
                     end_us: tally.end_us(),
                     since: tally.since(),
-                    refused: refused.to_vec(),
+                    fates: fates.to_vec(),
                 })
                 .await?;
             channel.receive().await

@@ -41,12 +41,19 @@ pub(super) struct Tally {
     pub(super) late_us_max: AtomicU64,
     /// Why rows ended with no answer, and how many for each reason.
     pub(super) errors: Mutex<BTreeMap<String, u64>>,
-    /// The offers that were not made, since the last [`Self::take_news`].
-    pub(super) refused: Mutex<Vec<RowId>>,
+    /// What became of offers since the last [`Self::take_news`], if there are injectors to tell.
+    pub(super) fates: Mutex<Vec<Fate>>,
     /// What was told since the last [`Self::take_news`]. Each lane writes to one.
     sheets: [Mutex<Vec<Told>>; SHEETS],
     /// What the audit has yet to take.
     bundles: Mutex<VecDeque<Bundle>>,
+}
+
+/// What a payer was told of its offer. A payee that reads no feed learns of it from this.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Fate {
+    pub(super) offer: RowId,
+    pub(super) is_made: bool,
 }
 
 /// What has been added to a [`Tally`].
@@ -54,7 +61,7 @@ pub(super) struct Tally {
 pub(super) struct News {
     pub(super) awaited: u64,
     pub(super) ended: u64,
-    pub(super) refused: Vec<RowId>,
+    pub(super) fates: Vec<Fate>,
     pub(super) bundles: Vec<Bundle>,
 }
 
@@ -120,7 +127,7 @@ impl Tally {
         News {
             awaited,
             ended,
-            refused: mem::take(&mut self.refused.lock()),
+            fates: mem::take(&mut self.fates.lock()),
             bundles: bundles.collect(),
         }
     }

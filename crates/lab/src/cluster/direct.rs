@@ -1,6 +1,8 @@
 //! Single gRPC calls to one replica. The client library retries and avoids replicas that say they
 //! are unwell; these calls do neither, so they show what a replica really answers.
 
+use std::fmt::Display;
+
 use anyhow::Result;
 use kestrel_api::{
     Invalid,
@@ -29,12 +31,7 @@ pub struct Direct {
 impl Cluster {
     /// A line to a replica for whoever holds this key.
     pub fn direct(&self, id: ReplicaId, key: &MemberKey) -> Result<Direct> {
-        let tls = ClientTlsConfig::new()
-            .ca_certificate(Certificate::from_pem(&self.profile.ca_certificate))
-            .domain_name(Profile::server_name(id));
-        let endpoint = Endpoint::from_shared(format!("https://{}", self.addresses(id).clients))?;
-        let bearer = format!("Bearer {}", key.reveal()).parse()?;
-        Ok(Direct { channel: endpoint.tls_config(tls)?.connect_lazy(), bearer })
+        Direct::new(&self.profile, id, self.addresses(id).clients, key)
     }
 }
 
@@ -44,6 +41,21 @@ fn malformed(invalid: Invalid) -> Status {
 }
 
 impl Direct {
+    /// A line to the replica that listens at `address`.
+    pub(crate) fn new(
+        profile: &Profile,
+        id: ReplicaId,
+        address: impl Display,
+        key: &MemberKey,
+    ) -> Result<Self> {
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(Certificate::from_pem(&profile.ca_certificate))
+            .domain_name(Profile::server_name(id));
+        let endpoint = Endpoint::from_shared(format!("https://{address}"))?;
+        let bearer = format!("Bearer {}", key.reveal()).parse()?;
+        Ok(Self { channel: endpoint.tls_config(tls)?.connect_lazy(), bearer })
+    }
+
     /// Submits one batch for one of the member's clients.
     pub async fn submit(&self, client: u64, requests: &[Request]) -> Result<Vec<Answer>, Status> {
         let batch = pb::SubmitBatchRequest {

@@ -1,7 +1,8 @@
-//! Inside a replica's process: signs some members' batches ahead of the run, and submits each to the gateway when it
-//! is due. To the benchmark it is one more load process.
+//! Inside a replica's process: signs some members' batches ahead of the run, and submits each to the gateway when its
+//! [`Pacer`] allows. To the benchmark it is one more load process.
 
 use std::{
+    collections::VecDeque,
     ffi::OsString,
     os::unix::net::UnixListener,
     path::PathBuf,
@@ -9,37 +10,40 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args as _, FromArgMatches};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
+use kestrel_api::pb;
 use kestrel_client::{Completion, Decision, Error, Profile};
 use kestrel_replica::NamedSince;
 use kestrel_server::Gateway;
 use kestrel_types::{
-    Answer, Batch, ClusterId, Denial, Expiry, Height, MemberId, MemberKey, Operation,
-    PAYMENT_LEAD_MAX, TimelineId, codec,
+    Answer, Batch, ClientId, ClusterId, Denial, Expiry, Height, MemberId, MemberKey, Operation,
+    PAYMENT_LEAD_MAX, ReplicaId, Request, TimelineId, codec,
 };
-use parking_lot::RwLock;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tokio::{
     net::UnixStream,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::{sleep, sleep_until},
+    sync::{mpsc, oneshot},
+    time::{sleep, timeout},
 };
 
-use super::batches::{self, Cut, Item};
+use super::{
+    batches::{self, Cut, Item},
+    pacer::{Pacer, Presigned, Tagged},
+};
 use crate::{
     bench::{
         args::Args,
         desk::{Desk, Outgoing, reaction_of},
         drawn::Drawn,
         processes::{Channel, Order, Progress, Results},
-        tally::Tally,
+        tally::{Fate, Tally},
         threads::Threads,
-        traffic::{Due, RowId, Traffic},
+        traffic::{Due, Traffic},
     },
-    cluster::read_key,
+    cluster::{Direct, read_key},
 };
 
 const THREADS: usize = 3;
@@ -51,16 +55,17 @@ const CHUNKS_AHEAD_MAX: usize = 16_384;
 /// The run starts after this long even if there is more to sign, since the batches' dates would grow too old.
 const SIGNING_MAX: Duration = Duration::from_secs(25);
 const SIGNATURE_LIFETIME_S: u64 = 3600;
-/// A ledger that is this far behind holds the next batches up, as members' credit would.
-const IN_FLIGHT_S: f64 = 0.5;
+/// A client is held up at least this long by a request that it must send again.
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
-const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// A real member hears the send interval in every response, which is about this often.
+const PING_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What an injector is to send.
 #[derive(Serialize, Deserialize)]
 pub(in crate::bench) struct Briefing {
     /// The benchmark's command line, from its subcommand on.
     pub(in crate::bench) words: Vec<OsString>,
+    pub(in crate::bench) replica: ReplicaId,
     pub(in crate::bench) members: Vec<MemberId>,
     pub(in crate::bench) first_client: u64,
     pub(in crate::bench) end_us: u64,
@@ -68,23 +73,23 @@ pub(in crate::bench) struct Briefing {
     pub(in crate::bench) dir: PathBuf,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Presigned {
-    leaves_us: u64,
-    /// One for each request.
-    tags: Vec<u64>,
-    batch: Batch,
+/// What the [`Pacer`] is told.
+enum Mail {
+    Fates(Vec<Fate>),
+    Interval(Duration),
+    /// These must be sent again, after a pause.
+    Retry(ClientId, Vec<Tagged>, Duration),
 }
 
 struct Injector {
     gateway: Gateway,
     cluster: ClusterId,
-    timeline: TimelineId,
     drawn: Arc<Drawn>,
     tally: Arc<Tally>,
     members: HashMap<MemberId, (Desk, MemberKey)>,
-    /// The offers of all members that are known to be refused. No payee would hear of those.
-    refused: RwLock<HashSet<RowId>>,
+    /// The gateway's client port, where it tells the send interval.
+    port: Direct,
+    mailbox: mpsc::UnboundedSender<Mail>,
 }
 
 /// Obeys the benchmark that connects.
@@ -94,7 +99,8 @@ pub(super) fn serve(gateway: Gateway, listener: UnixListener) -> Result<()> {
     Threads::start("injector", THREADS)?.block_on(async {
         let (input, output) = UnixStream::from_std(socket)?.into_split();
         let mut parent = Channel::new(input, output);
-        let injector = Arc::new(Injector::new(gateway, parent.receive().await?)?);
+        let (mailbox, mail) = mpsc::unbounded_channel();
+        let injector = Arc::new(Injector::new(gateway, parent.receive().await?, mailbox)?);
         let (tally, signer, (queue, chunks)) =
             (&injector.tally, injector.clone(), mpsc::channel(CHUNKS_AHEAD_MAX));
         let (signing, began) = (std::thread::spawn(move || signer.presign(&queue)), Instant::now());
@@ -105,13 +111,14 @@ pub(super) fn serve(gateway: Gateway, listener: UnixListener) -> Result<()> {
 
         let start = parent.receive_start().await?;
         tally.start.get_or_init(|| start);
-        let sending = tokio::spawn(injector.clone().send(chunks));
-        while let Order::Report { since, refused, .. } = parent.receive().await? {
+        let (offering, mut offered) = oneshot::channel();
+        tokio::spawn(injector.clone().send(chunks, mail, offering));
+        tokio::spawn(injector.clone().follow_interval());
+        while let Order::Report { since, fates, .. } = parent.receive().await? {
             since.into_iter().for_each(|height| tally.raise_since(height));
-            injector.refused.write().extend(refused);
-            parent
-                .send(&Progress { is_offering: !sending.is_finished(), news: tally.take_news() })
-                .await?;
+            injector.tell(Mail::Fates(fates));
+            let is_offering = offered.try_recv() == Err(oneshot::error::TryRecvError::Empty);
+            parent.send(&Progress { is_offering, news: tally.take_news() }).await?;
         }
         parent.send(&Results::of(tally, None)).await
     })
@@ -122,23 +129,36 @@ fn clock_s() -> u64 {
 }
 
 impl Injector {
-    fn new(gateway: Gateway, briefing: Briefing) -> Result<Self> {
-        let Briefing { words, members, first_client, end_us, since, dir } = briefing;
+    fn new(
+        gateway: Gateway,
+        briefing: Briefing,
+        mailbox: mpsc::UnboundedSender<Mail>,
+    ) -> Result<Self> {
+        let Briefing { words, replica, members, first_client, end_us, since, dir } = briefing;
         let command = Args::augment_args(clap::Command::new("bench").args_override_self(true));
         let args = Args::from_arg_matches(&command.try_get_matches_from(words)?)?;
         let drawn = Arc::new(args.load.drawn(args.cluster.replicas as u64, first_client)?);
         let tally = Arc::new(Tally::new(end_us, since));
         let member = |member: MemberId| {
             let (tally, traffic, lane) = (tally.clone(), drawn.clone(), member.0 as usize);
-            let desk =
-                Desk { member, lane, tally, traffic, has_feed: false, has_every_payee: true };
+            let desk = Desk {
+                member,
+                lane,
+                tally,
+                traffic,
+                has_feed: false,
+                has_every_payee: true,
+                notes_fates: args.load.offers,
+            };
             anyhow::Ok((member, (desk, read_key(&dir, member)?)))
         };
+        let (profile, key) =
+            (Profile::load(dir.join("cluster.toml"))?, read_key(&dir, MemberId::OPERATOR)?);
         Ok(Self {
-            cluster: Profile::load(dir.join("cluster.toml"))?.cluster,
-            timeline: TimelineId::FIRST,
+            cluster: profile.cluster,
+            port: Direct::new(&profile, replica, &profile.replicas[replica.index()].address, &key)?,
             members: members.into_iter().map(member).collect::<Result<_>>()?,
-            refused: RwLock::default(),
+            mailbox,
             gateway,
             drawn,
             tally,
@@ -179,7 +199,7 @@ impl Injector {
     }
 
     fn build(&self, &Cut { leaves_us, client, ref items }: &Cut, start_s: u64) -> Presigned {
-        let (desk, key) = &self.members[&client.member];
+        let (desk, _) = &self.members[&client.member];
         let outgoing = |item: &Item| match item {
             Item::Row(due) => desk.send(due).0,
             Item::Acceptance(Due { id, row, .. }) => {
@@ -190,92 +210,143 @@ impl Injector {
         };
         let (tags, requests) =
             items.iter().map(outgoing).map(|Outgoing { tag, request, .. }| (tag, request)).unzip();
-        let batch = Batch {
-            client,
-            key: key.identity.key,
-            timeline: self.timeline,
-            requests,
-            annex: Default::default(),
-        };
-        Presigned { leaves_us, tags, batch: self.sign(batch, start_s + leaves_us / 1_000_000) }
+        let batch = self.sign(client, requests, start_s + leaves_us / 1_000_000);
+        Presigned { leaves_us, tags, batch }
     }
 
-    /// Dates its offers too, as a client with a signing key does.
-    fn sign(&self, mut batch: Batch, date_s: u64) -> Batch {
-        let (_, key) = &self.members[&batch.client.member];
-        for request in batch.requests.iter_mut().filter(|_| key.signer.is_some()) {
-            if let Operation::Identified(payment) = &mut request.operation {
+    /// Also dates the offers that have no date, as a client with a signing key does.
+    fn sign(&self, client: ClientId, mut requests: Vec<Request>, date_s: u64) -> Batch {
+        let (_, key) = &self.members[&client.member];
+        for request in requests.iter_mut().filter(|_| key.signer.is_some()) {
+            if let Operation::Identified(payment) = &mut request.operation
+                && payment.created_s == 0
+            {
                 payment.created_s = date_s as u32;
             }
         }
+        let (timeline, annex) = (TimelineId::FIRST, Default::default());
+        let batch = Batch { client, key: key.identity.key, timeline, requests, annex };
         key.signed(batch, self.cluster, Expiry(date_s + SIGNATURE_LIFETIME_S))
     }
 
-    async fn send(self: Arc<Self>, mut chunks: mpsc::Receiver<Vec<u8>>) {
-        let rate = f64::from(self.drawn.rows()) * 1e6 / self.tally.end_us().max(1) as f64;
-        let room = Arc::new(Semaphore::new(CHUNK_REQUESTS + (rate * IN_FLIGHT_S) as usize));
-        while let Some(chunk) = chunks.recv().await {
-            for one in codec::decode::<Vec<Presigned>>(&chunk).expect("this process encoded it") {
-                let leaves = self.tally.instant(one.leaves_us).expect("the run has started");
-                if leaves > Instant::now() {
-                    sleep_until(leaves.into()).await;
+    fn tell(&self, mail: Mail) {
+        self.mailbox.send(mail).unwrap_or_else(|_| self.tally.note_error(&"the pacer has ended"));
+    }
+
+    async fn follow_interval(self: Arc<Self>) {
+        let following = async {
+            let (pings, mut responses) = self.port.stream().await?;
+            for ping in 1.. {
+                pings.send(pb::SubmitRequest { batches: Vec::new(), ping }).await?;
+                let response = loop {
+                    let response = responses.message().await?.context("the stream has ended")?;
+                    if response.pong == Some(ping) {
+                        break response;
+                    }
+                };
+                self.tell(Mail::Interval(Duration::from_micros(response.send_interval_us.into())));
+                sleep(PING_INTERVAL).await;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = following.await {
+            self.tally.note_error(&format_args!("asking for the send interval: {error}"));
+        }
+    }
+
+    /// Runs the pacer for good. `offering` is dropped once it has been given every batch.
+    async fn send(
+        self: Arc<Self>,
+        mut chunks: mpsc::Receiver<Vec<u8>>,
+        mut mail: mpsc::UnboundedReceiver<Mail>,
+        offering: oneshot::Sender<()>,
+    ) {
+        let mut pacer = Pacer::new(if self.drawn.has_offers { self.drawn.rows() } else { 0 });
+        let (mut batches, mut offering) = (VecDeque::<Presigned>::new(), Some(offering));
+        let start = self.tally.instant(0).expect("the run has started");
+        sleep(start.saturating_duration_since(Instant::now())).await;
+        loop {
+            if batches.is_empty() {
+                match chunks.recv().await {
+                    Some(chunk) => {
+                        batches = codec::decode(&chunk).expect("this process encoded it")
+                    }
+                    None => drop(offering.take()),
                 }
-                let permit = room.clone().acquire_many_owned(one.tags.len() as u32).await.ok();
+            }
+            let now_us = self.tally.now_us();
+            while let Ok(mail) = mail.try_recv() {
+                deliver(&mut pacer, now_us, mail);
+            }
+            while let Some(one) = batches.pop_front_if(|it| it.leaves_us <= now_us) {
                 let rows =
                     one.tags.iter().filter(|tag| reaction_of(**tag).is_none()).count() as u64;
                 let (desk, _) = &self.members[&one.batch.client.member];
                 self.tally.awaited.fetch_add(rows * desk.awaited_for_new_row(), SeqCst);
-                tokio::spawn(self.clone().settle(one, permit));
+                self.tally.late_us_max.fetch_max(now_us - one.leaves_us, SeqCst);
+                if let Some(Presigned { tags, batch, .. }) = pacer.offer(now_us, one) {
+                    tokio::spawn(self.clone().submit(tags, batch));
+                }
+            }
+            let backlog_us = pacer.poll(now_us, |client, tagged| {
+                let (injector, (tags, requests)) = (self.clone(), tagged.into_iter().unzip());
+                tokio::spawn(async move {
+                    let batch = injector.sign(client, requests, clock_s());
+                    injector.submit(tags, batch).await;
+                });
+            });
+            let next_us = offering.as_ref().map(|_| batches.front().map_or(0, |it| it.leaves_us));
+            let wake_us = next_us.into_iter().chain(backlog_us).min().unwrap_or(u64::MAX);
+            let idle = Duration::from_micros(wake_us.saturating_sub(self.tally.now_us()));
+            if idle.is_zero() {
+                tokio::task::yield_now().await;
+            } else if let Ok(Some(mail)) = timeout(idle, mail.recv()).await {
+                deliver(&mut pacer, self.tally.now_us(), mail);
             }
         }
     }
 
-    /// Submits a batch, and again whatever of it has no last word. That includes an acceptance that has overtaken its
-    /// offer. The `permit` lasts until the gateway has taken the batch and answered once.
-    async fn settle(self: Arc<Self>, one: Presigned, mut permit: Option<OwnedSemaphorePermit>) {
-        let Presigned { mut tags, mut batch, .. } = one;
-        let (desk, _) = &self.members[&batch.client.member];
-        let (since, mut pause, mut is_changed) =
-            (self.tally.since().map(|it| it.0), RETRY_PAUSE_MIN, false);
-        loop {
-            let is_moot =
-                |tag: &u64| reaction_of(*tag).is_some_and(|row| self.refused.read().contains(&row));
-            if tags.iter().any(is_moot) {
-                let pairs = tags.into_iter().zip(batch.requests).filter(|(tag, _)| !is_moot(tag));
-                ((tags, batch.requests), is_changed) = (pairs.unzip(), true);
-            }
-            if tags.is_empty() {
-                return;
-            }
-            if std::mem::take(&mut is_changed) {
-                batch = self.sign(batch, clock_s());
-            }
-            let results =
-                match self.gateway.submit_since(&batch, NamedSince::new(since, None)).await {
-                    Ok(answers) => Vec::from_iter(answers.into_iter().map(last_word)),
-                    Err(problem) if problem.code.is_retryable() => {
-                        sleep(problem.retry_after.clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX)).await;
-                        continue;
+    /// Submits a batch once. Whatever of it gets no last word goes back to the pacer.
+    async fn submit(self: Arc<Self>, tags: Vec<u64>, mut batch: Batch) {
+        let since = NamedSince::new(self.tally.since().map(|it| it.0), None);
+        let (results, pause) = match self.gateway.submit_since(&batch, since).await {
+            Ok(answers) => {
+                for (answer, request) in answers.iter().zip(&mut batch.requests) {
+                    if let (Answer::Mistimed, Operation::Identified(payment)) =
+                        (answer, &mut request.operation)
+                    {
+                        payment.created_s = 0;
                     }
-                    Err(problem) => {
-                        vec![Some(Err(Error::Invalid(problem.detail.into()))); tags.len()]
-                    }
-                };
-            drop(permit.take());
-            let (mut completions, mut open) =
-                (Vec::with_capacity(tags.len()), (Vec::new(), Vec::new()));
-            for ((tag, request), result) in tags.into_iter().zip(batch.requests).zip(results) {
-                match result {
-                    Some(result) => completions.push(Completion { tag, result }),
-                    None => open.extend([(tag, request)]),
                 }
+                (Vec::from_iter(answers.into_iter().map(last_word)), RETRY_PAUSE_MIN)
             }
-            desk.complete(&completions);
-            ((tags, batch.requests), is_changed) = (open, true);
-            if !tags.is_empty() {
-                sleep(pause).await;
-                pause = RETRY_PAUSE_MAX.min(2 * pause);
+            Err(problem) if problem.code.is_retryable() => {
+                (vec![None; tags.len()], problem.retry_after.max(RETRY_PAUSE_MIN))
             }
+            Err(problem) => {
+                (vec![Some(Err(Error::Invalid(problem.detail.into()))); tags.len()], Duration::ZERO)
+            }
+        };
+        let (mut completions, mut open) = (Vec::with_capacity(tags.len()), Vec::new());
+        for ((tag, request), result) in tags.into_iter().zip(batch.requests).zip(results) {
+            match result {
+                Some(result) => completions.push(Completion { tag, result }),
+                None => open.push((tag, request)),
+            }
+        }
+        self.members[&batch.client.member].0.complete(&completions);
+        if !open.is_empty() {
+            self.tell(Mail::Retry(batch.client, open, pause));
+        }
+    }
+}
+
+fn deliver(pacer: &mut Pacer, now_us: u64, mail: Mail) {
+    match mail {
+        Mail::Fates(fates) => fates.into_iter().for_each(|fate| pacer.learn(fate)),
+        Mail::Interval(interval) => pacer.set_interval(interval),
+        Mail::Retry(client, requests, pause) => {
+            pacer.hold(client, requests, now_us + pause.as_micros() as u64);
         }
     }
 }
@@ -283,9 +354,7 @@ impl Injector {
 /// `None` if the request must be sent again.
 fn last_word(answer: Answer) -> Option<Result<Decision, Error>> {
     match answer {
-        // An acceptance may overtake its offer.
-        Answer::NoOffer
-        | Answer::HistoryMissing
+        Answer::HistoryMissing
         | Answer::OverBound
         | Answer::Mistimed
         | Answer::Denied(Denial::Expired) => None,

@@ -6,6 +6,7 @@
 
 mod batches;
 mod injector;
+mod pacer;
 
 use std::{fs, path::PathBuf, time::Duration};
 
