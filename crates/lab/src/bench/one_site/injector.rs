@@ -31,7 +31,7 @@ use tokio::{
 
 use super::{
     batches::{self, Cut, Item},
-    pacer::{Pacer, Presigned, Tagged},
+    pacer::{self, Pacer, Presigned, Reply},
 };
 use crate::{
     bench::{
@@ -57,7 +57,7 @@ const SIGNING_MAX: Duration = Duration::from_secs(25);
 const SIGNATURE_LIFETIME_S: u64 = 3600;
 /// A client is held up at least this long by a request that it must send again.
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
-/// A real member hears the send interval in every response, which is about this often.
+/// A real member hears the send interval and its credit in every response, which is about this often.
 const PING_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What an injector is to send.
@@ -76,9 +76,9 @@ pub(in crate::bench) struct Briefing {
 /// What the [`Pacer`] is told.
 enum Mail {
     Fates(Vec<Fate>),
-    Interval(Duration),
-    /// These must be sent again, after a pause.
-    Retry(ClientId, Vec<Tagged>, Duration),
+    /// The gateway's send interval, and its credit for one member.
+    Terms(Duration, u32),
+    Reply(Reply),
 }
 
 struct Injector {
@@ -87,7 +87,7 @@ struct Injector {
     drawn: Arc<Drawn>,
     tally: Arc<Tally>,
     members: HashMap<MemberId, (Desk, MemberKey)>,
-    /// The gateway's client port, where it tells the send interval.
+    /// The gateway's client port, where it tells its terms. They are those of the lightest member, and all have one weight.
     port: Direct,
     mailbox: mpsc::UnboundedSender<Mail>,
 }
@@ -113,7 +113,7 @@ pub(super) fn serve(gateway: Gateway, listener: UnixListener) -> Result<()> {
         tally.start.get_or_init(|| start);
         let (offering, mut offered) = oneshot::channel();
         tokio::spawn(injector.clone().send(chunks, mail, offering));
-        tokio::spawn(injector.clone().follow_interval());
+        tokio::spawn(injector.clone().follow_terms());
         while let Order::Report { since, fates, .. } = parent.receive().await? {
             since.into_iter().for_each(|height| tally.raise_since(height));
             injector.tell(Mail::Fates(fates));
@@ -152,8 +152,10 @@ impl Injector {
             };
             anyhow::Ok((member, (desk, read_key(&dir, member)?)))
         };
-        let (profile, key) =
-            (Profile::load(dir.join("cluster.toml"))?, read_key(&dir, MemberId::OPERATOR)?);
+        let (profile, key) = (
+            Profile::load(dir.join("cluster.toml"))?,
+            read_key(&dir, members.last().copied().unwrap_or(MemberId::OPERATOR))?,
+        );
         Ok(Self {
             cluster: profile.cluster,
             port: Direct::new(&profile, replica, &profile.replicas[replica.index()].address, &key)?,
@@ -233,7 +235,7 @@ impl Injector {
         self.mailbox.send(mail).unwrap_or_else(|_| self.tally.note_error(&"the pacer has ended"));
     }
 
-    async fn follow_interval(self: Arc<Self>) {
+    async fn follow_terms(self: Arc<Self>) {
         let following = async {
             let (pings, mut responses) = self.port.stream().await?;
             for ping in 1.. {
@@ -244,7 +246,8 @@ impl Injector {
                         break response;
                     }
                 };
-                self.tell(Mail::Interval(Duration::from_micros(response.send_interval_us.into())));
+                let interval = Duration::from_micros(response.send_interval_us.into());
+                self.tell(Mail::Terms(interval, response.credit));
                 sleep(PING_INTERVAL).await;
             }
             anyhow::Ok(())
@@ -288,8 +291,8 @@ impl Injector {
                     tokio::spawn(self.clone().submit(tags, batch));
                 }
             }
-            let backlog_us = pacer.poll(now_us, |client, tagged| {
-                let (injector, (tags, requests)) = (self.clone(), tagged.into_iter().unzip());
+            let backlog_us = pacer.poll(now_us, |client, (tags, requests)| {
+                let injector = self.clone();
                 tokio::spawn(async move {
                     let batch = injector.sign(client, requests, clock_s());
                     injector.submit(tags, batch).await;
@@ -309,6 +312,7 @@ impl Injector {
     /// Submits a batch once. Whatever of it gets no last word goes back to the pacer.
     async fn submit(self: Arc<Self>, tags: Vec<u64>, mut batch: Batch) {
         let since = NamedSince::new(self.tally.since().map(|it| it.0), None);
+        let cost = pacer::cost(&batch.requests);
         let (results, pause) = match self.gateway.submit_since(&batch, since).await {
             Ok(answers) => {
                 for (answer, request) in answers.iter().zip(&mut batch.requests) {
@@ -335,19 +339,15 @@ impl Injector {
             }
         }
         self.members[&batch.client.member].0.complete(&completions);
-        if !open.is_empty() {
-            self.tell(Mail::Retry(batch.client, open, pause));
-        }
+        self.tell(Mail::Reply(Reply { client: batch.client, cost, open, pause }));
     }
 }
 
 fn deliver(pacer: &mut Pacer, now_us: u64, mail: Mail) {
     match mail {
         Mail::Fates(fates) => fates.into_iter().for_each(|fate| pacer.learn(fate)),
-        Mail::Interval(interval) => pacer.set_interval(interval),
-        Mail::Retry(client, requests, pause) => {
-            pacer.hold(client, requests, now_us + pause.as_micros() as u64);
-        }
+        Mail::Terms(interval, credit) => pacer.set_terms(interval, credit),
+        Mail::Reply(reply) => pacer.on_reply(now_us, reply),
     }
 }
 
