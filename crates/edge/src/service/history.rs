@@ -170,7 +170,8 @@ impl Service {
         let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
         let build = move |history: &History| {
             let whole = history.receipt(&block, index, finality, signer);
-            Ok(whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) }))
+            let own = whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) });
+            Ok(own.map(|own| if request.with_details() { own } else { own.without_details() }))
         };
         let receipt = self.look_up(key, height, build).await?;
         Ok((&receipt.ok_or_else(|| not_found("request"))?).into())
@@ -204,7 +205,12 @@ impl Service {
             let query = StatementQuery { account: account.id, from, through, limit, known };
             // No one balance would be right for both ends of such a period.
             let is_inverted = from > Place { height: through.next(), index: 0 };
-            (!is_inverted).then(|| Ok((from.height, history.statement(&query)?))).transpose()
+            let page = if bounds.with_details() {
+                History::statement_with_details
+            } else {
+                History::statement
+            };
+            (!is_inverted).then(|| Ok((from.height, page(history, &query)?))).transpose()
         };
         let inverted = Invalid("the period begins after its end, or after the newest block");
         let (first, mut page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
@@ -297,7 +303,7 @@ fn period(
 }
 
 fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEntry {
-    let StatementEntry { place, time, movement, balance } = entry;
+    let StatementEntry { place, time, movement, balance, details_unknown } = entry;
     let (counterparty, change) = if movement.to == account {
         (movement.from, 0i64.saturating_add_unsigned(movement.amount.0))
     } else {
@@ -317,6 +323,8 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
         reference: movement.reference.map(String::from).unwrap_or_default(),
         payment_id: movement.payment_id.map(|id| id.to_string()),
         returns: movement.returns.map(Into::into),
+        details: movement.details.map(Into::into),
+        details_unknown: details_unknown.then_some(true),
     }
 }
 
