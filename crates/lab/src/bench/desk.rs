@@ -7,7 +7,9 @@ use std::{
 };
 
 use kestrel_client::{Completion, Error, FeedEvent, protocol::Origin};
-use kestrel_types::{EventKind, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Request, Seq};
+use kestrel_types::{
+    Details, EventKind, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Request, Seq,
+};
 
 use super::{
     tally::{Fate, Tally},
@@ -138,8 +140,8 @@ impl Desk {
     ) {
         let (mut awaited, mut ended, mut reactions) = (0, 0, Vec::new());
         self.noting(|told| {
-            for FeedEvent { place, event, .. } in events {
-                let Some((row, is_intact)) = self.identify(event) else {
+            for FeedEvent { place, event, details, .. } in events {
+                let Some((row, is_intact)) = self.identify(event, details.as_ref()) else {
                     self.tally.note_error(&"an event about no offer that was sent");
                     continue;
                 };
@@ -178,7 +180,7 @@ impl Desk {
     }
 
     /// The first row that an event describes. Failing that, the first with its id, and `false`.
-    fn identify(&self, event: &LedgerEvent) -> Option<(RowId, bool)> {
+    fn identify(&self, event: &LedgerEvent, details: Option<&Details>) -> Option<(RowId, bool)> {
         let first = self.traffic.first_offer(event.payer, event.kind.payment_id()?)?;
         let &LedgerEvent { from, to, amount, .. } = event;
         let is_described = |id: &RowId| {
@@ -187,6 +189,7 @@ impl Desk {
                 EventKind::Offered { lifetime_ms, .. } => {
                     event.payee == self.member
                         && row.offer.is_some_and(|it| it.lifetime_ms == lifetime_ms)
+                        && row.details().as_ref() == details
                 }
                 EventKind::OfferEnded(_, end @ OfferEnd::Rejected(_)) => {
                     self.traffic.reaction(*id).is_some_and(|it| it.end == end)

@@ -63,8 +63,12 @@ impl LogFile {
         if let (Some(id), Operation::Offer { lifetime_ms, .. }) =
             (operation.payment_id(), operation.inner())
         {
-            // Payments carry no details.
-            write!(self.0, ",offered,{},{lifetime_ms},0", trace_id(id))?;
+            write!(
+                self.0,
+                ",offered,{},{lifetime_ms},{}",
+                trace_id(id),
+                operation.details_bytes()
+            )?;
         }
         Ok(writeln!(self.0)?)
     }

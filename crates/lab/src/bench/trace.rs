@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use kestrel_ledger::GenesisAccount;
 use kestrel_types::{
-    AccountId, Amount, Balance, ClientId, MemberId, OFFER_LIFETIME_MS_MAX, OfferEnd, PaymentId, Seq,
+    AccountId, Amount, Balance, ClientId, DETAILS_BYTES_MAX, MemberId, OFFER_LIFETIME_MS_MAX,
+    OfferEnd, PaymentId, Seq,
 };
 use serde::{Deserialize, de::DeserializeOwned};
 
@@ -64,7 +65,10 @@ impl Line {
         ensure!(self.client == 0 && self.seq == Seq(0), "an offer's `client` and `seq` must be 0");
         ensure!(self.id != 0, "an offer's `id` must not be 0");
         ensure!(self.react <= 2, "`react` must be 0 (never), 1 (accept) or 2 (reject)");
-        ensure!(self.details == 0, "`details` must be 0, since payments carry no details yet");
+        ensure!(
+            usize::from(self.details) <= DETAILS_BYTES_MAX,
+            "`details` must be at most {DETAILS_BYTES_MAX}"
+        );
         Ok(())
     }
 }
@@ -131,10 +135,10 @@ pub(super) fn trace_id(id: PaymentId) -> u64 {
     u64::from_be_bytes(id.0.as_chunks().0[0])
 }
 
-fn terms(id: u64, lifetime_ms: u32) -> Terms {
+fn terms(id: u64, lifetime_ms: u32, details_bytes: u16) -> Terms {
     let mut rng = Rng::new(id, 0);
     let id = PaymentId((u128::from(id) << 64 | u128::from(rng.roll())).to_be_bytes());
-    Terms { id, lifetime_ms, text: rng }
+    Terms { id, lifetime_ms, details_bytes, text: rng }
 }
 
 /// The accounts of a genesis file, and their owners.
@@ -195,7 +199,7 @@ impl Traffic for Trace {
             client: line.name().0,
             payment: Payment { from, to, amount },
             reference_bytes: self.reference_bytes,
-            offer: self.has_offers.then(|| terms(line.id, line.lifetime_ms)),
+            offer: self.has_offers.then(|| terms(line.id, line.lifetime_ms, line.details)),
         }
     }
 
@@ -220,7 +224,7 @@ impl Traffic for Trace {
 
     fn first_offer(&self, payer: MemberId, id: PaymentId) -> Option<RowId> {
         let name = (ClientId { member: payer, number: 0 }, trace_id(id));
-        self.firsts.get(&name).copied().filter(|_| self.has_offers && terms(name.1, 0).id == id)
+        self.firsts.get(&name).copied().filter(|_| self.has_offers && terms(name.1, 0, 0).id == id)
     }
 
     fn next_attempt(&self, id: RowId) -> Option<RowId> {
@@ -257,7 +261,7 @@ mod tests {
     #[test]
     fn an_offer_that_cannot_be_sent_as_it_stands_is_refused_with_its_line() {
         for (rest, expected) in [
-            (",react_ms\n0,1,0,0,1,2,3,4,5,300,1,0", "line 2: `details` must be 0"),
+            (",react_ms\n0,1,0,0,1,2,3,4,5,2049,1,0", "line 2: `details` must be at most 2048"),
             (",react_ms\n0,1,0,0,1,2,3,0,5,0,1,0", "line 2: an offer's `id`"),
             (",react_ms\n0,1,0,7,1,2,3,4,5,0,1,0", "line 2: an offer's `client` and `seq`"),
             (",react_ms\n0,1,0,0,1,2,3,4,5,0,3,0", "line 2: `react` must be"),
@@ -279,5 +283,18 @@ mod tests {
         assert!(first.0.starts_with("00000000-0000-0102-"), "{first:?}");
         assert_eq!((first.1.as_bytes().len(), &first), (32, &same));
         assert!(first.0[19..] != other.0[19..] && first.1 != other.1);
+    }
+
+    #[test]
+    fn details_follow_from_the_id_and_rows_that_differ_only_in_them_conflict() {
+        let line = |(id, details)| format!("\n0,1,0,0,1,2,3,{id},5,{details},1,0");
+        let lines = [(4, 1001), (4, 1001), (4, 9), (4, 0), (5, 1001)].map(line).concat();
+        let trace = Trace::parse(format!("{HEADER},react_ms{lines}").as_bytes(), 0).unwrap();
+        let rows = [0, 1, 2, 3, 4].map(|id| trace.row(id));
+        let [first, same, short, none, other] = rows.map(|it| it.request(Seq(0)).operation);
+        assert_eq!([&first, &short, &none].map(|it| it.details_bytes()), [1001, 9, 0]);
+        assert!(first == same && first.details() != other.details());
+        assert!(HashSet::from_iter(first.details().unwrap().iter()).len() > 240);
+        assert_eq!([1, 2, 3].map(|nth| rows[0].is_like(&rows[nth])), [true, false, false]);
     }
 }

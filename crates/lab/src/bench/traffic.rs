@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use kestrel_types::{
-    ClientId, MemberId, OfferEnd, Operation, PaymentId, Reference, Request, Seq, TEXT_BYTES_MAX,
-    Transfer,
+    ClientId, Details, MemberId, OfferEnd, Operation, PaymentId, Reference, Request, Seq,
+    TEXT_BYTES_MAX, Transfer,
 };
 
 use super::drawn::Rng;
@@ -28,7 +28,8 @@ pub(super) struct Row {
 pub(super) struct Terms {
     pub(super) id: PaymentId,
     pub(super) lifetime_ms: u32,
-    /// Gives the reference, and whatever else the payee is to be told.
+    pub(super) details_bytes: u16,
+    /// Gives the reference, and then the details.
     pub(super) text: Rng,
 }
 
@@ -59,7 +60,11 @@ impl Row {
         match self.offer {
             None => Request { seq, operation: Operation::Transfer(transfer) },
             Some(Terms { id, lifetime_ms, .. }) => {
-                Request { seq: Seq(0), operation: Operation::offer(id, transfer, lifetime_ms) }
+                let mut operation = Operation::offer(id, transfer, lifetime_ms);
+                if let Some(details) = self.details() {
+                    operation = operation.with_details(details);
+                }
+                Request { seq: Seq(0), operation }
             }
         }
     }
@@ -75,9 +80,25 @@ impl Row {
         Reference::new(Some(str::from_utf8(&words.as_flattened()[..length]).expect("it is ASCII")))
     }
 
+    /// Random bytes for an offer's payee.
+    pub(super) fn details(&self) -> Option<Details> {
+        let Terms { mut text, details_bytes, .. } = self.offer.filter(|it| it.details_bytes > 0)?;
+        (0..self.reference_bytes.div_ceil(8)).for_each(|_| _ = text.roll());
+        let mut bytes = vec![0; details_bytes.into()];
+        for word in bytes.chunks_mut(8) {
+            word.copy_from_slice(&text.roll().to_le_bytes()[..word.len()]);
+        }
+        Details::new(bytes).expect("the length has been checked")
+    }
+
+    pub(super) fn details_bytes(&self) -> usize {
+        self.offer.map_or(0, |it| it.details_bytes.into())
+    }
+
     /// Whether another attempt under the same number or id is a retry. If not, the two conflict.
     pub(super) fn is_like(&self, other: &Self) -> bool {
-        let terms = |row: &Self| (row.payment, row.offer.map(|it| it.lifetime_ms));
+        let terms =
+            |row: &Self| (row.payment, row.offer.map(|it| (it.lifetime_ms, it.details_bytes)));
         terms(self) == terms(other)
     }
 }

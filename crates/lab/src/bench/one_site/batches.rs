@@ -7,7 +7,7 @@ use std::{
 
 use foldhash::HashMap;
 use kestrel_api::ORDINARY_INTERVAL_MAX;
-use kestrel_types::{BATCH_REQUESTS_MAX, ClientId, MemberId};
+use kestrel_types::{BATCH_DETAILS_BYTES_MAX, BATCH_REQUESTS_MAX, ClientId, MemberId};
 
 use crate::{
     bench::traffic::{Due, Traffic},
@@ -24,6 +24,22 @@ const INTERVAL_US: u64 = ORDINARY_INTERVAL_MAX.as_micros() as u64;
 pub(super) enum Item {
     Row(Due),
     Acceptance(Due),
+}
+
+impl Item {
+    pub(super) fn details_bytes(&self) -> usize {
+        if let Self::Row(due) = self { due.row.details_bytes() } else { 0 }
+    }
+}
+
+/// How many of the first requests fit in one batch, given the length of each one's details.
+pub(super) fn fitting(details_bytes: impl Iterator<Item = usize>) -> usize {
+    let mut total = 0;
+    let fits = |bytes: &usize| {
+        total += bytes;
+        total <= BATCH_DETAILS_BYTES_MAX
+    };
+    details_bytes.take(BATCH_REQUESTS_MAX).take_while(fits).count()
 }
 
 /// One batch.
@@ -90,10 +106,10 @@ impl<F: FnMut(Cut) -> Option<()>> Cutter<F> {
             let (free_us, waiting) =
                 self.clients.get_mut(&client).expect("it has something waiting");
             *free_us = leaves_us + INTERVAL_US;
-            for items in waiting.chunks(BATCH_REQUESTS_MAX) {
-                (self.send)(Cut { leaves_us, client, items: items.to_vec() })?;
+            while !waiting.is_empty() {
+                let count = fitting(waiting.iter().map(Item::details_bytes));
+                (self.send)(Cut { leaves_us, client, items: waiting.drain(..count).collect() })?;
             }
-            waiting.clear();
         }
         Some(())
     }
@@ -103,6 +119,12 @@ impl<F: FnMut(Cut) -> Option<()>> Cutter<F> {
 mod tests {
     use super::*;
     use crate::{bench::trace::Trace, model::Opening};
+
+    #[test]
+    fn a_batch_is_bounded_by_its_requests_and_by_its_details() {
+        let counts = [0, 512, 513, 2048].map(|bytes| fitting(std::iter::repeat(bytes)));
+        assert_eq!(counts, [1024, 1024, 1022, 256]);
+    }
 
     #[test]
     fn a_request_leaves_at_once_or_when_the_interval_is_over_and_acceptances_follow_their_offers() {

@@ -47,8 +47,10 @@ use crate::{
 };
 
 const THREADS: usize = 3;
-/// Batches are kept encoded, in chunks of about this many requests.
-const CHUNK_REQUESTS: usize = 2048;
+/// Batches are kept encoded, in chunks of about this size.
+const CHUNK_BYTES: usize = 128 << 10;
+/// A request without its details.
+const REQUEST_BYTES: usize = 64;
 const CHUNKS_SIGNED_TOGETHER: usize = 128;
 /// About 2 GiB, or 100 s of a third of a million a second. The rest of a longer run is signed as room is made.
 const CHUNKS_AHEAD_MAX: usize = 16_384;
@@ -181,14 +183,14 @@ impl Injector {
                 queue.blocking_send(chunk).ok()
             })
         };
-        let (mut chunks, mut chunk, mut requests) = (Vec::new(), Vec::new(), 0);
+        let (mut chunks, mut chunk, mut bytes) = (Vec::new(), Vec::new(), 0);
         let is_ours = |member| self.members.contains_key(&member);
         batches::cut((&*self.drawn, &self.drawn.population.books()), &is_ours, |cut| {
-            requests += cut.items.len();
+            bytes += cut.items.iter().map(|it| REQUEST_BYTES + it.details_bytes()).sum::<usize>();
             chunk.push(cut);
-            if requests >= CHUNK_REQUESTS {
+            if bytes >= CHUNK_BYTES {
                 chunks.push(std::mem::take(&mut chunk));
-                requests = 0;
+                bytes = 0;
             }
             if chunks.len() < CHUNKS_SIGNED_TOGETHER {
                 Some(())

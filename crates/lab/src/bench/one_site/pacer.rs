@@ -12,9 +12,10 @@ use std::{
 
 use foldhash::HashMap;
 use kestrel_api::{FULL_MESSAGE_REQUESTS, ORDINARY_INTERVAL_MAX};
-use kestrel_types::{BATCH_REQUESTS_MAX, Batch, ClientId, Request};
+use kestrel_types::{Batch, ClientId, Request};
 use serde::{Deserialize, Serialize};
 
+use super::batches::fitting;
 use crate::bench::{desk::reaction_of, tally::Fate, traffic::RowId};
 
 const ORDINARY_INTERVAL_US: u64 = ORDINARY_INTERVAL_MAX.as_micros() as u64;
@@ -63,7 +64,7 @@ impl Backlog {
     }
 
     fn take_batch(&mut self) -> (Vec<u64>, Vec<Request>) {
-        let count = self.requests.len().min(BATCH_REQUESTS_MAX);
+        let count = fitting(self.requests.iter().map(|(_, it)| it.operation.details_bytes()));
         let (tags, requests): (_, Vec<_>) = self.requests.drain(..count).unzip();
         self.in_flight += cost(&requests);
         (tags, requests)
@@ -188,7 +189,9 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{KeyId, MemberId, Operation, PaymentId, Seq, TimelineId};
+    use kestrel_types::{
+        BATCH_REQUESTS_MAX, KeyId, MemberId, Operation, PaymentId, Seq, TimelineId,
+    };
 
     use super::*;
     use crate::bench::desk::REACTION_TAG;
