@@ -228,6 +228,48 @@ fn check_offer_files(out: &Path) {
 }
 
 #[test]
+fn a_trace_s_details_reach_lean_and_real_payees_and_rows_that_differ_in_them_conflict() {
+    // The rows with id 3 are not in the order of their times, so the second is the one that is made.
+    let trace = "at_us,member,client,seq,from,to,amount,id,lifetime_ms,details,react,react_ms
+        0,1,0,0,10,20,5,1,600000,1000,1,0
+        0,1,0,0,10,20,5,1,600000,1000,1,0
+        0,1,0,0,10,20,5,1,600000,999,1,0
+        0,1,0,0,10,20,5,1,600000,0,1,0
+        0,2,0,0,20,10,5,2,600000,1,2,0
+        9,2,0,0,20,10,5,3,600000,300,1,0
+        0,2,0,0,20,10,5,3,600000,2048,1,0";
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("trace.csv"), trace).unwrap();
+    fs::write(dir.path().join("genesis.csv"), "account,member,balance\n10,1,50\n20,2,50\n")
+        .unwrap();
+    let files = "--genesis genesis.csv --trace trace.csv --record out";
+    let report = report(&format!("bench {files} --replicas 1 --wan none"), dir.path());
+    assert_eq!(
+        [&report["answered"], &report["wrong"], &report["real_clients"]["members"]],
+        [10, 0, 1]
+    );
+    let [answers, log, events] =
+        ["answers", "log", "events"].map(|name| csv(&dir.path().join(format!("out/{name}.csv"))));
+    let conflicts = answers.iter().filter(|it| it[1] == "conflict").map(|it| &it[0]);
+    assert_eq!(Vec::from_iter(conflicts), ["2", "3", "5"]);
+    let offered = log.iter().filter(|it| it[9] == "offered");
+    let mut lengths = Vec::from_iter(offered.map(|it| format!("{}: {}", it[10], it[12])));
+    lengths.sort();
+    assert_eq!(lengths, ["1: 1000", "2: 1", "3: 2048"]);
+    assert_eq!(Vec::from_iter(events[1..].iter().map(|it| &it[7])), ["1"; 9]);
+}
+
+#[test]
+fn generated_offers_carry_their_details_from_lean_real_and_presigned_members() {
+    let dir = tempfile::tempdir().unwrap();
+    let load = "--signed --offers --reference-bytes 32 --details-bytes 300 --rate 2000 --seconds 1";
+    let report = report(&format!("bench {SMALL} --one-site {load} --record out"), dir.path());
+    assert_every_offer_was_accepted(&report, 1000);
+    let log = csv(&dir.path().join("out/log.csv"));
+    assert_eq!(log.iter().filter(|it| it[9] == "offered" && it[12] == "300").count(), 1000);
+}
+
+#[test]
 fn lean_clients_take_their_offers_and_feeds_past_dead_and_silent_replicas_while_the_log_is_checked()
 {
     let dir = tempfile::tempdir().unwrap();

@@ -211,3 +211,47 @@ impl Desk {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bench::trace::Trace;
+
+    #[test]
+    fn a_notice_is_intact_only_with_the_very_details_that_were_sent() {
+        let text = "at_us,member,client,seq,from,to,amount,id,lifetime_ms,details,react,react_ms
+            0,1,0,0,10,20,5,7,900,300,1,0";
+        let traffic = Arc::new(Trace::parse(text.as_bytes(), 0).unwrap());
+        let (row, payee) = (traffic.row(0), MemberId(2));
+        let Payment { from, to, amount } = row.payment;
+        let event = LedgerEvent {
+            index: 0,
+            kind: EventKind::Offered { id: row.offer.unwrap().id, lifetime_ms: 900 },
+            payer: MemberId(1),
+            payee,
+            from,
+            to,
+            amount,
+            currency: Default::default(),
+            reference: row.reference(Seq(0)),
+        };
+        let desk = Desk {
+            member: payee,
+            lane: 0,
+            tally: Arc::default(),
+            traffic,
+            has_feed: true,
+            has_every_payee: true,
+            notes_fates: false,
+        };
+        let sent = row.details().unwrap().to_vec();
+        let mut flipped = sent.clone();
+        flipped[299] ^= 1;
+        for (bytes, is_intact) in
+            [(sent[..299].to_vec(), false), (flipped, false), (Vec::new(), false), (sent, true)]
+        {
+            let details = Details::new(bytes).unwrap();
+            assert_eq!(desk.identify(&event, details.as_ref()), Some((0, is_intact)));
+        }
+    }
+}

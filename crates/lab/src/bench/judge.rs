@@ -90,6 +90,7 @@ impl Judge {
         told: &Told,
         wrongs: &mut Wrongs,
     ) -> Result<()> {
+        let told = &Told { row: self.row_meant(register, told), ..*told };
         let Told { member, row, step, .. } = *told;
         let mut wrong =
             |why| wrongs.add(format_args!("member {member}: {step:?} of row {row} {why}"));
@@ -102,6 +103,17 @@ impl Judge {
             wrong("is out of order");
         }
         self.files.iter_mut().try_for_each(|files| files.add_told(&*self.traffic, told))
+    }
+
+    /// The event of an offer's end has neither its lifetime nor its details. So a member cannot tell it from a
+    /// conflicting row that differs only in those, and names the first.
+    fn row_meant(&self, register: &mut Register, &Told { row, step, .. }: &Told) -> RowId {
+        if !matches!(step, Step::PayersEnd | Step::PayeesEnd) {
+            return row;
+        }
+        let payment = |row| self.traffic.row(row).payment;
+        let mut later = self.traffic.attempts(row).skip(1);
+        later.find(|it| register.is_made(*it) && payment(*it) == payment(row)).unwrap_or(row)
     }
 
     /// Judges the rows of which nothing more is to come. Returns when the oldest other row was due.

@@ -85,6 +85,11 @@ impl Register {
         self.cell(row, Step::Answer).is_none_or(|cell| cell.truth().is_some())
     }
 
+    /// Whether the log has made an offer as this row has it.
+    pub(super) fn is_made(&mut self, row: RowId) -> bool {
+        self.cell(row, Step::Notice).is_some_and(|cell| cell.truth().is_some())
+    }
+
     pub(super) fn decide(&mut self, row: RowId, step: Step, member: MemberId, truth: Verdict) {
         let cell = self.cell(row, step).expect("a row is judged only once the log is done with it");
         (cell.member, cell.truth) = (member, truth.into());
