@@ -232,7 +232,7 @@ mod tests {
             from,
             to,
             amount,
-            currency: Default::default(),
+            currency: "EUR".parse().unwrap(),
             reference: row.reference(Seq(0)),
         };
         let desk = Desk {
