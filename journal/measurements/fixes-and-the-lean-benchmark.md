@@ -1,6 +1,6 @@
 # The fixes of 0.4.0 and the lean benchmark, against 0.3.0
 
-**Summary:** The release build is nearly halved and the peak is as before. Signed offers on capped links, and a step to a million, are slower, and the cause is not known.
+**Summary:** The release build is nearly halved and the peak is as before. Signed offers on capped links, and a step to a million, measured slower, which was [the load generator's fault](../decisions/lean-benchmark.md#too-few-lanes).
 
 `e79a9a1c` and `0207b724` ran alternately, three times each, on an otherwise idle machine with 32 cores and no AVX-512 IFMA. The second has every fix but those of dates. **Each has its own load generator,** so a difference may be the product's or the benchmark's.
 No answer was wrong or missing. Steal was 0 to 10%. The runs are in their order.
