@@ -1,11 +1,13 @@
 # Verdict: holds (restored-memory)
 """A machine's clock loses time while three peers reboot. The operator vouches for those, since three others are down.
 
-Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore restarts, and makes no majority.
-The rebooted peers have no reading of its clock, so only their uptimes give it away. `--control` only stops its process,
+Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore makes no majority.
+The rebooted peers have no reading of its clock, so only their wall clocks can tell. `--control` only stops its process,
 and the four must then settle.
 """
 
+import contextlib
+import http.client
 import signal
 import struct
 import sys
@@ -31,8 +33,8 @@ def eventually(condition):
         time.sleep(0.2)
 
 
-def has_restarted():
-    return "its clock has lost" in (cluster.home / "3.log").read_text()
+def has_doubted():
+    return "restored from a snapshot" in (cluster.home / "3.log").read_text()
 
 
 def settles(seq):
@@ -57,7 +59,16 @@ if not is_control:
         file.write(struct.pack("l", int(time.monotonic() - stopped_at) - 1))
 cluster.running[3].send_signal(signal.SIGCONT)
 
-eventually(lambda: has_restarted() or settles(2))
-is_bug = has_restarted() == is_control
-print(f"BUG: replica 3 has {'' if is_control else 'not '}restarted" if is_bug else "holds")
+eventually(lambda: has_doubted() or settles(2))
+# A doubt can end.
+watched_until = time.monotonic() + 3
+while not is_control and time.monotonic() < watched_until:
+    time.sleep(0.5)
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        payment = {"client": "1", "seq": "2", "from": "101", "to": "205", "amount": "1"}
+        if cluster.call(4, "/v1/transfers", payment, 1).get("verdict") == "settled":
+            print("BUG: the four settle a payment")
+            sys.exit(1)
+is_bug = has_doubted() == is_control
+print(f"BUG: replica 3 has {'' if is_control else 'not '}doubted its clock" if is_bug else "holds")
 sys.exit(is_bug)

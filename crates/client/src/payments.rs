@@ -72,7 +72,19 @@ impl Client {
         id: PaymentId,
         operation: Operation,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<S> {
-        let origin = Origin { since: since.into().into(), ..Origin::named(0, timeline, 0) };
+        self.pay_from(0, timeline, since, id, operation)
+    }
+
+    /// As [`pay_in`](Self::pay_in), under a client `number` that the member's feed then shows.
+    pub fn pay_from<S: Into<ReadToken>>(
+        &self,
+        number: u64,
+        timeline: TimelineId,
+        since: S,
+        id: PaymentId,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<S> {
+        let origin = Origin { since: since.into().into(), ..Origin::named(number, timeline, 0) };
         self.submit_from(origin, Seq(0), operation.with_id(id))
     }
 
@@ -99,6 +111,19 @@ impl Client {
             self.own_payment(id, PaymentSearch(search), freshness)
         };
         self.attempt_since(since, attempt).await
+    }
+
+    /// Whether the ledger would give `operation` the decision of `first`, and not call it a conflict. A payment from
+    /// before there were details may be repeated with some.
+    pub async fn is_repeat_of(
+        &self,
+        operation: &Operation,
+        first: &Recorded,
+    ) -> Result<bool, Error> {
+        if !operation.only_adds_details_to(&first.operation) {
+            return Ok(operation.repeats(&first.operation));
+        }
+        Ok(!self.header(Some(first.decision.place.height)).await?.0.rules.has_details())
     }
 
     async fn own_payment(
@@ -139,7 +164,7 @@ impl Client {
             for entry in page.entries {
                 found.entries.push(feed::entry(entry)?);
             }
-            for event in &page.events {
+            for event in page.events {
                 found.events.push(feed::event(event)?);
             }
             let last =

@@ -1,6 +1,6 @@
 # A sound replica restarts after one peer's restore and the other's reboot
 
-**Status:** open.
+**Status:** fixed. The code that accused it is gone, and no seed shows it under the rule of doubt.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ Before the changes of 0.4.0 to time, two of 2,000 seeds of that family failed wi
 
 ## Cause
 
-Not found. The trace does not show which peer's reading accuses it. [The rule that would replace this code](../../../experiments/doubt/README.md) is written.
+Not found. The trace does not show which peer's reading accuses it. [The rule of doubt](../../decisions/doubt.md) has since replaced this code.
 
 ## Test
 

@@ -6,25 +6,24 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use kestrel_types::codec;
-use object_store::{ObjectStoreExt, path::Path};
+use kestrel_types::{Height, codec};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::location::{Location, require_safe};
+use super::{
+    calls::Part,
+    location::{Location, require_safe},
+};
 use crate::RUNTIME;
 
 /// Begins every object.
 const MAGIC: [u8; 8] = *b"KSTL-ARC";
 const VERSION: u32 = 1;
-/// A location that hangs counts as failing after this long, so that the others go on.
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// So many of the newest objects are looked for again and again, and at most so many wait for a first look.
 const RECENT_KEPT: usize = 8;
 const RECENT_MAX: usize = 256;
@@ -33,11 +32,6 @@ const RECENT_MAX: usize = 256;
 #[derive(Debug, thiserror::Error)]
 #[error("{0} is damaged or missing in every copy of the archive")]
 pub(crate) struct Lost(String);
-
-/// A call to a location failed. That may pass, or be a bad sector that never does.
-#[derive(Debug, thiserror::Error)]
-#[error("cannot use {0}: {1}")]
-pub(crate) struct Unusable(String, String);
 
 /// The contents of one directory, in all locations together.
 #[derive(Default)]
@@ -48,7 +42,7 @@ pub(crate) struct Listing {
 }
 
 pub(crate) struct Copies {
-    locations: Vec<Location>,
+    pub(super) locations: Vec<Location>,
     /// The locations whose last write failed, and why.
     failing: Mutex<BTreeMap<String, String>>,
     /// The objects that some location lacked after their last repair, and why.
@@ -60,9 +54,29 @@ pub(crate) struct Copies {
     recent: Mutex<Vec<String>>,
     repaired: AtomicU64,
     failed_writes: AtomicU64,
+    /// The lowest height of the packs and snapshots that a location has lacked since the last clean comparison.
+    lowest_flaw: Mutex<Option<Height>>,
+    /// The size of all the objects that have been put.
+    written_bytes: AtomicU64,
 }
 
-fn hash(bytes: &[u8]) -> String {
+/// The name and the bytes of the object that holds this value.
+pub(super) fn object(stem: &str, value: &impl Serialize) -> (String, Bytes) {
+    let bytes = Bytes::from(codec::encode(&(MAGIC, VERSION.to_le_bytes(), value)));
+    (format!("{stem}.{}", hash(&bytes)), bytes)
+}
+
+/// The height at which a pack begins, or of the snapshot to which an object belongs. A record has none.
+pub(super) fn height_of(name: &str) -> Option<Height> {
+    let field = match *name.split('/').collect::<Vec<_>>() {
+        ["blocks", _, _, file] | ["snapshots", file] => file.split('-').next()?,
+        ["state", height, _] => height,
+        _ => return None,
+    };
+    field.parse().ok().map(Height)
+}
+
+pub(super) fn hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_hex()[..32].into()
 }
 
@@ -71,19 +85,6 @@ pub(super) fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
     let (stem, hash) = name.rsplit('/').next()?.split_once('.')?;
     let numbers: Option<Vec<_>> = stem.split('-').map(|it| it.parse().ok()).collect();
     numbers.filter(|_| hash.len() == 32)?.try_into().ok()
-}
-
-/// Makes a call that carries so many `bytes`.
-async fn call<T>(
-    location: &Location,
-    bytes: usize,
-    call: impl Future<Output = object_store::Result<T>>,
-) -> Result<T> {
-    let result = async {
-        anyhow::Ok(tokio::time::timeout(location.patience(bytes).min(CALL_TIMEOUT), call).await??)
-    };
-    // The library's errors already quote their causes.
-    result.await.map_err(|error| Unusable(location.to_string(), error.to_string()).into())
 }
 
 /// Returns `None` if the object is absent or damaged. One wrong answer is not enough to show that.
@@ -95,22 +96,25 @@ async fn read(location: &Location, name: &str) -> Result<Option<Bytes>> {
 }
 
 async fn read_once(location: &Location, name: &str) -> Result<Option<Bytes>> {
-    let get = async {
-        match location.store.get(&name.into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => found.map(Some),
-        }
-    };
-    let Some(found) = call(location, 0, get).await? else { return Ok(None) };
-    let bytes = call(location, found.meta.size as usize, found.bytes()).await?;
-    Ok(Some(bytes).filter(|bytes| name.ends_with(&hash(bytes))))
+    Ok(location.get(name).await?.filter(|bytes| name.ends_with(&hash(bytes))))
 }
 
 impl Copies {
     pub(crate) fn new(locations: Vec<Location>) -> Result<Self> {
         ensure!(!locations.is_empty(), "no archive was named");
         let (failing, unrepaired, doubted, recent, repaired, failed_writes) = Default::default();
-        Ok(Self { locations, failing, unrepaired, doubted, recent, repaired, failed_writes })
+        let (lowest_flaw, written_bytes) = Default::default();
+        Ok(Self {
+            locations,
+            failing,
+            unrepaired,
+            doubted,
+            recent,
+            repaired,
+            failed_writes,
+            lowest_flaw,
+            written_bytes,
+        })
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -150,6 +154,30 @@ impl Copies {
         self.repaired() + self.failed_writes.load(Ordering::Relaxed)
     }
 
+    fn note_flaw(&self, counter: &AtomicU64, name: &str) {
+        let mut lowest = self.lowest_flaw.lock();
+        counter.fetch_add(1, Ordering::Relaxed);
+        *lowest = lowest.iter().copied().chain(height_of(name)).min();
+    }
+
+    /// The lowest height at which a location has lacked an object lately, or still does.
+    pub(super) fn lowest_flaw(&self) -> Option<Height> {
+        let unrepaired = self.unrepaired().into_keys().filter_map(|it| height_of(&it));
+        unrepaired.chain(*self.lowest_flaw.lock()).min()
+    }
+
+    /// Forgets where the flaws were, if there are still just so many, and says whether that is so.
+    pub(super) fn forget_flaws(&self, flaws: u64) -> bool {
+        let mut lowest = self.lowest_flaw.lock();
+        let is_clean = self.flaws() == flaws;
+        lowest.take_if(|_| is_clean);
+        is_clean
+    }
+
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
     /// Fails unless the locations are enough to take the place of the replicas.
     pub(crate) fn require_safe(&self) -> Result<()> {
         require_safe(&self.locations)
@@ -157,8 +185,7 @@ impl Copies {
 
     async fn write(&self, location: &Location, name: &str, bytes: &Bytes) -> Result<()> {
         let write = async {
-            call(location, bytes.len(), location.store.put(&name.into(), bytes.clone().into()))
-                .await?;
+            location.put(name, bytes).await?;
             let copy = read(location, name).await?;
             copy.map(drop).with_context(|| format!("{location} did not keep {name} as written"))
         };
@@ -171,7 +198,7 @@ impl Copies {
             Err(error) => {
                 self.doubted.lock().insert(copy);
                 tracing::warn!("{error:#}");
-                self.failed_writes.fetch_add(1, Ordering::Relaxed);
+                self.note_flaw(&self.failed_writes, name);
                 self.failing.lock().insert(location.name.clone(), format!("{error:#}"))
             }
         };
@@ -181,11 +208,11 @@ impl Copies {
     /// Writes an object everywhere, reads it back, and returns its name. One copy is enough for success,
     /// since the copies are counted again before anything leaves the replicas.
     pub(crate) fn put(&self, stem: &str, value: &impl Serialize) -> Result<String> {
-        let bytes = Bytes::from(codec::encode(&(MAGIC, VERSION.to_le_bytes(), value)));
-        let name = format!("{stem}.{}", hash(&bytes));
+        let (name, bytes) = object(stem, value);
         let writes = self.locations.iter().map(|it| self.write(it, &name, &bytes));
         let results = RUNTIME.block_on(join_all(writes));
         results.into_iter().reduce(Result::or).expect("there is a location")?;
+        self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let mut recent = self.recent.lock();
         if recent.len() < RECENT_MAX && !recent.contains(&name) {
             recent.push(name.clone());
@@ -199,7 +226,11 @@ impl Copies {
         let directories = names.iter().filter_map(|it| Some(it.rsplit_once('/')?.0));
         let mut listed = BTreeMap::new();
         for directory in BTreeSet::from_iter(directories) {
-            listed.extend(self.list(directory, false)?.objects);
+            let here = names.iter().filter(|it| it.starts_with(directory));
+            let lowest = here.min().map_or("", |it| &it[..it.len() - 1]);
+            listed.extend(
+                self.list_part(directory, Part { after: lowest, ..Part::ALL }, false)?.objects,
+            );
         }
         // One flaw is enough to have all the listings compared.
         let is_lacking = |it: &&String| listed.get(*it).is_none_or(|it| it.len() < self.count());
@@ -224,20 +255,27 @@ impl Copies {
 
     /// Lists a directory. If it `may_skip` locations that fail, it needs only one answer.
     pub(crate) fn list(&self, directory: &str, may_skip: bool) -> Result<Listing> {
-        let (path, mut listing) = (Path::from(directory), Listing::default());
-        let list =
-            self.locations.iter().map(|it| call(it, 0, it.store.list_with_delimiter(Some(&path))));
+        self.list_part(directory, Part::ALL, may_skip)
+    }
+
+    /// Lists at least that part of a directory.
+    pub(super) fn list_part(
+        &self,
+        directory: &str,
+        part: Part<'_>,
+        may_skip: bool,
+    ) -> Result<Listing> {
+        let mut listing = Listing::default();
+        let list = self.locations.iter().map(|it| it.list(directory, part));
         let mut answers = RUNTIME.block_on(join_all(list));
         if may_skip && answers.iter().any(Result::is_ok) {
             answers.retain(Result::is_ok);
         }
         for answer in answers {
             let answer = answer?;
-            listing.directories.extend(answer.common_prefixes.into_iter().map(String::from));
-            // Other programs leave files too.
-            let is_ours = |name: &Path| name.extension().is_some_and(|hash| hash.len() == 32);
-            for object in answer.objects.into_iter().filter(|it| is_ours(&it.location)) {
-                listing.objects.entry(object.location.into()).or_default().push(object.size);
+            listing.directories.extend(answer.directories);
+            for (name, size) in answer.objects {
+                listing.objects.entry(name).or_default().push(size);
             }
         }
         Ok(listing)
@@ -261,7 +299,7 @@ impl Copies {
                     continue;
                 }
                 tracing::warn!(%location, name, "replaced a damaged or missing copy");
-                self.repaired.fetch_add(1, Ordering::Relaxed);
+                self.note_flaw(&self.repaired, name);
             }
             holders.push(location);
         }
@@ -284,15 +322,8 @@ impl Copies {
 
     /// Moves what is left of a lost object to `damaged/`, where readers do not look.
     pub(crate) fn set_aside(&self, name: &str) -> Result<()> {
-        let (from, to) = (Path::from(name), Path::from(format!("damaged/{name}")));
-        self.locations.iter().try_for_each(|location| {
-            RUNTIME.block_on(call(location, 0, async {
-                match location.store.rename(&from, &to).await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(()),
-                    result => result,
-                }
-            }))
-        })?;
+        let to = format!("damaged/{name}");
+        self.locations.iter().try_for_each(|it| RUNTIME.block_on(it.rename(name, &to)))?;
         self.forget(name);
         Ok(())
     }

@@ -41,6 +41,7 @@ pub(crate) struct Feed {
     /// Unset until the reader first waits.
     subscription: Option<Subscription>,
     only_events: bool,
+    only_client: Option<u64>,
     takes_columns: bool,
     pass: Pass,
 }
@@ -81,6 +82,7 @@ impl Service {
             subscription: None,
             takes_columns: request.takes_event_columns(),
             only_events: request.only_events(),
+            only_client: request.only_client,
             pass,
         })
     }
@@ -155,10 +157,17 @@ impl Feed {
     }
 
     async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
-        let Self { member, next: from, only_events, takes_columns, .. } = *self;
+        let Self { member, next: from, only_events, only_client, takes_columns, .. } = *self;
         let (service, reader) = (&self.service, self.key.identity.member);
         let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
-        let convert = move |page| convert(page, through, takes_columns);
+        let convert = move |mut page: history::Feed| {
+            if let Some(client) = only_client {
+                page.entries
+                    .retain(|it| it.sent.as_ref().is_some_and(|it| it.client.number == client));
+                page.events.clear();
+            }
+            convert(page, through, takes_columns)
+        };
         let read = move |history: &History| history.feed_page(query).map(convert);
         let page;
         (page, self.next) = match service.gateway.history().live_page(query, through) {
@@ -176,7 +185,9 @@ fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::Fe
     let events = &page.events[..page.events.partition_point(|one| one.height <= through)];
     let mut event_columns = (takes_columns && !events.is_empty())
         .then(|| Box::new(pb::EventColumns::with_capacity(events.len())));
-    event_columns.take_if(|all| !events.iter().all(|it| all.push(it.height, it.time, &it.event)));
+    event_columns.take_if(|all| {
+        !events.iter().all(|it| all.push(it.height, it.time, &it.event, it.details.as_ref()))
+    });
     let events = events.iter().take_while(|_| event_columns.is_none()).map(event).collect();
     (pb::FeedPage { entries, events, event_columns, next: None }, next)
 }
@@ -185,12 +196,13 @@ fn is_empty(page: &pb::FeedPage) -> bool {
     page.entries.is_empty() && page.events.is_empty() && page.event_columns.is_none()
 }
 
-pub(super) fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {
+pub(super) fn event(FeedEvent { height, time, event, details }: &FeedEvent) -> pb::FeedEvent {
     pb::FeedEvent {
         height: height.0,
         index: event.index,
         time_us: time.0,
         event: Some(event.into()),
+        details: details.as_ref().map(|it| it.to_vec()),
     }
 }
 
@@ -205,6 +217,7 @@ pub(super) fn entry(entry: FeedEntry) -> pb::FeedEntry {
         payment_id: movement.payment_id.map(|id| id.to_string()),
         returns: movement.returns.map(Into::into),
         payer: entry.payer.map(|member| member.0),
+        details: movement.details.map(Into::into),
     };
     pb::FeedEntry {
         height: entry.place.height.0,

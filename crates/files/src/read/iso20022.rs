@@ -1,13 +1,15 @@
-//! The four messages that a member sends. Only what bears on the ledger is read, and no schema is applied.
+//! The four messages that a member sends. Only what bears on the ledger is interpreted, and no schema is applied.
 
 use std::borrow::Cow;
 
-use jiff::{Timestamp, civil::Date, tz::Offset};
+use jiff::{SignedDuration, Timestamp, civil::Date, tz::Offset};
 use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
 use roxmltree::Document;
 
 use super::{
-    check_sum, earliest_time,
+    check_sum,
+    details::Shared,
+    earliest_time,
     element::{Element, Result},
     parties::{self, Role},
     statuses::{self, Verdict},
@@ -17,7 +19,7 @@ use crate::{
     Action, Directory, Due, FileError, Item, Names, Original, PaymentFile, Terms,
     directory::Resolved,
     file::Origin,
-    ids::{IdMaker, IdSource},
+    ids::{self, IdMaker, IdSource},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +48,9 @@ const UNSUPPORTED: [(&str, Option<&str>, &str); 7] = [
     ("TillTm", None, "bounds the time of settlement: remove it, and send the file in time"),
     ("RjctTm", None, "bounds the time of settlement: remove it, and send the file in time"),
 ];
+
+/// How long an instant payment may take, from when its payer's bank accepted it.
+const INSTANT_LIFETIME_MS: u32 = 20_000;
 
 /// "Reason not specified by the agent."
 const NO_REASON: &str = "MS03";
@@ -90,7 +95,9 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         message_id: &message_id,
         ids: IdMaker::default(),
         due: None,
+        first_due: None,
         shared_dates: dates(header).collect(),
+        shared: Shared::of_message(message)?,
     };
     let items = match kind {
         Kind::Initiation => reader.initiation(message),
@@ -113,7 +120,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     let versioned = message.node.tag_name().namespace().and_then(|it| it.rsplit(':').next());
     let format = versioned.filter(|it| it.starts_with(name)).unwrap_or(name).into();
     let created = header.find(&["CreDtTm"])?.map(|it| it.parse(earliest_time)).transpose()?;
-    let due = reader.due;
+    let Reader { due, first_due, .. } = reader;
     Ok(PaymentFile {
         format,
         message_id: Some(message_id.into()),
@@ -123,6 +130,8 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         is_late: false,
         items,
         lacks_total: false,
+        earliest: created.into_iter().chain(first_due).min(),
+        ibans: directory.ibans(),
     })
 }
 
@@ -173,14 +182,19 @@ struct Reader<'a> {
     message_id: &'a str,
     ids: IdMaker,
     due: Option<Due>,
+    first_due: Option<Timestamp>,
     /// The dates of the present group, and then those of the message.
     shared_dates: Vec<Element<'a>>,
+    /// What the present group and the message add to each transaction's details.
+    shared: Shared,
 }
 
 impl<'a> Reader<'a> {
     fn initiation(&mut self, message: Element<'a>) -> Result<Vec<Item>> {
         let (mut items, of_message) = (Vec::new(), self.shared_dates.clone());
+        let shared = self.shared.clone();
         for group in message.all("PmtInf") {
+            self.shared = shared.with(group)?;
             if let Some(method) =
                 group.find(&["PmtMtd"])?.filter(|it| !["TRF", "TRA"].contains(&&*it.text()))
             {
@@ -236,15 +250,24 @@ impl<'a> Reader<'a> {
             written,
             id_without_uetr: by_transaction_id(&names).map(|(id, _)| id).filter(|it| *it != id),
             sender: from.member,
+            payer_in_id: Some(from.account_in_id).filter(|it| *it != from.account),
+            is_reference_structured: structured.is_some(),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             is_original_vague: false,
         };
+        let details = self.shared.with(transaction)?;
+        let is_instant = details.is_instant() && !self.terms.is_lifetime_chosen;
+        let lifetime_ms = lifetime_ms.map(|it| if is_instant { INSTANT_LIFETIME_MS } else { it });
+        let deadline =
+            transaction.all("AccptncDtTm").next().filter(|_| is_instant && lifetime_ms.is_some());
         Ok(Item {
             line,
             id,
             names,
             action: Action::Pay { transfer, currency, lifetime_ms },
+            details: details.into_details(),
+            deadline: deadline.and_then(instant_deadline),
             origin,
         })
     }
@@ -266,6 +289,8 @@ impl<'a> Reader<'a> {
                 id,
                 names,
                 action: Action::Answer { payer, rejection, original },
+                details: Vec::new(),
+                deadline: None,
                 origin: Origin::default(),
             });
         }
@@ -307,6 +332,8 @@ impl<'a> Reader<'a> {
                 currency,
                 original,
             },
+            details: self.shared.with(transaction)?.into_details(),
+            deadline: None,
             origin: Origin { source, written, is_original_vague, ..Origin::default() },
         })
     }
@@ -320,6 +347,7 @@ impl<'a> Reader<'a> {
                 requested.find(&["Dt"])?.or(requested.find(&["DtTm"])?).unwrap_or(requested);
             let (date, time) = value.parse(due_time)?;
             nearest.get_or_insert(date);
+            self.first_due = Some(self.first_due.map_or(time, |first| first.min(time)));
             if self.due.as_ref().is_none_or(|due| due.time < time) {
                 let written = format!("{} is {}", requested.name(), value.text());
                 self.due = Some(Due { time, line: requested.line(), written });
@@ -349,6 +377,12 @@ fn due_time(text: &str) -> std::result::Result<(Date, Timestamp), &'static str> 
         Err(_) => begins.max(earliest_time(text)?),
     };
     Ok((date, time))
+}
+
+/// A time of acceptance without an offset could be hours out, and sets none.
+fn instant_deadline(accepted: Element<'_>) -> Option<Timestamp> {
+    let lifetime = SignedDuration::from_millis(INSTANT_LIFETIME_MS.into());
+    accepted.text().parse::<Timestamp>().ok()?.checked_add(lifetime).ok()
 }
 
 fn shortened(reference: &str) -> &str {
@@ -391,9 +425,7 @@ fn identify(
 }
 
 fn by_transaction_id(names: &Names) -> Option<(PaymentId, IdSource)> {
-    let name = names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED")?;
-    let id = name.parse().unwrap_or_else(|_| PaymentId::from_name(&format!("transaction\0{name}")));
-    Some((id, IdSource::Transaction))
+    Some((ids::of_transaction(names.transaction.as_ref()?)?, IdSource::Transaction))
 }
 
 /// The payment that a status or a return is about.

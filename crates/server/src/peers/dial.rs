@@ -1,6 +1,12 @@
 //! The end of a link that dials, and sends messages.
 
-use std::{convert::Infallible, io, mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io, mem,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use kestrel_net::{
     identity::session,
@@ -115,8 +121,12 @@ impl Peers {
     /// The observers whose peer port takes no connection from here. They would be of no use as voters.
     pub(crate) async fn unreachable_observers(&self) -> Vec<ReplicaId> {
         let fails = async |id| {
-            let connected = timeout(HANDSHAKE_MAX, TcpStream::connect(self.address_of(id))).await;
-            (!matches!(connected, Ok(Ok(_)))).then_some(id)
+            let connects = async |it| {
+                matches!(timeout(HANDSHAKE_MAX, TcpStream::connect(it)).await, Ok(Ok(_)))
+            };
+            let dials = self.look_up(id).await.unwrap_or_default().into_iter().map(connects);
+            let mut dials = futures_util::stream::FuturesUnordered::from_iter(dials);
+            (!futures_util::StreamExt::any(&mut dials, std::future::ready).await).then_some(id)
         };
         let observers = self.identity.membership().roster.observers().without(self.id);
         futures_util::future::join_all(observers.iter().map(fails))
@@ -208,7 +218,7 @@ impl Peers {
         let (epoch, proofs) = (known.epoch(), Proofs::make(&self.identity, &session));
         wire::write(&mut stream, &[&greeting[..], &epoch.0.to_le_bytes(), &proofs].concat())
             .await?;
-        let Greeting { replica, .. } = Greeting::read(&mut stream).await?;
+        let (Greeting { replica, .. }, version) = Greeting::read(&mut stream).await?;
         if replica != id {
             return Err(Broken::Impostor(replica));
         }
@@ -217,6 +227,7 @@ impl Peers {
         let proofs = Proofs::read(&mut stream, &session, id).await?;
         let (kind, key) = topology::outgoing(&known, self.id, id).ok_or(Broken::Removed)?;
         proofs.show(&self.identity, Some(key)).then_some(()).ok_or(Broken::Unproven(id))?;
+        self.peers[id].wire_version.store(version, Ordering::Relaxed);
         Ok((stream, kind, proofs))
     }
 

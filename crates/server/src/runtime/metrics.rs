@@ -171,7 +171,7 @@ impl Metrics {
             Retry::Stalled => "stalled",
             Retry::SinceUnreached => "since_unreached",
             Retry::UnlistedCurrency => "unlisted_currency",
-            Retry::NotInRules => "not_in_rules",
+            Retry::NotInRules | Retry::DetailsNotInRules => "not_in_rules",
             Retry::HistoryMissing => "history_missing",
             Retry::DateInDoubt => "date_in_doubt",
             Retry::Abandoned => "abandoned",
@@ -303,6 +303,12 @@ fn describe(notice: Notice) -> (&'static str, String) {
             };
             ("trusted", format!("trusted: {why}"))
         }
+        Notice::InDoubt(cause) => (
+            "in_doubt",
+            format!(
+                "its machine may have been restored from a snapshot: {cause}. It waits for another replica, or for a vouch"
+            ),
+        ),
         Notice::VouchRefused => ("vouch_refused", "refused a vouch: its disk went back".into()),
         Notice::RulesActivated { rules, from } => {
             ("rules_activated", format!("rules version {rules} is in force from height {from}"))
