@@ -1,4 +1,4 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """An order lasts an hour. All replicas are then down for five days, and it is submitted before the date is confirmed.
 
 Promised (docs/signing.md): the order takes effect "not after" the time that its approvers were shown.

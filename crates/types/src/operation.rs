@@ -222,6 +222,7 @@ impl Batch {
 
     /// Whether it must wait while the date is in doubt. Only a query need not, or a batch of the
     /// operator's that moves no money and closes no day, since that would stand in a statement under a wrong date.
+    /// An approved order waits too, since only the date shows whether it has expired.
     #[inline]
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match request.operation.inner() {
@@ -233,6 +234,7 @@ impl Batch {
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
         self.client.member != MemberId::OPERATOR && self.annex.query.is_none()
+            || self.annex.approval.is_some()
             || self.requests.iter().any(moves_money)
     }
 }
