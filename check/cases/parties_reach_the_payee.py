@@ -118,4 +118,7 @@ assert (
 )
 office.sent("yes", pacs_002("9", [accept + tag("OrgnlTxRef", agent("DbtrAgt", 3))]), 2)
 assert office.gained(301) == -500 and texts(office.run(f"file statement 202 {PATIENT}", 2), ["IBAN"]) == [[]]
+Path("forged").write_text(json.dumps({"$iso20022": 1, "CdtrAcct": {"Id": {"IBAN": iban(9)}}}))
+office.run(f"transfer --from 301 --to 203 --amount 1 --id {id} --details-file forged {PATIENT}", 3)
+assert texts(office.run(f"file incoming {id} --payer 3 {PATIENT}", 2), ["CdtrAcct//IBAN"]) == [[iban(203)]]
 verdict(office.gained(201) != 1000 and f"the payee has gained {office.gained(201)}")

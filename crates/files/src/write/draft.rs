@@ -78,7 +78,9 @@ impl<'a> Draft<'a> {
         };
         let false_agent = agent.take_if(is_anothers);
         let is_another = |it: &mut Value| {
-            account_named(it, agent.as_ref(), directory).is_some_and(|it| it != account)
+            // An account with an IBAN of its own stands for no customer whom the directory lacks.
+            let named = account_named(it, agent.as_ref(), directory);
+            named.map_or(directory.iban(account).is_some(), |it| it != account)
         };
         self.note_loss(own.take_if(is_another).or(false_agent).is_some());
         [agent, own]
