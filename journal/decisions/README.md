@@ -55,7 +55,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Four scenarios that failed on links and copies](late-copies.md) | A lasting jam disproves a configured rate, a copy's wait starts when its batch reaches the leader, a gateway queues at most 100 ms of copies, and near links open the far links' windows. |
 | [Folders and names](layout.md) | The server and the history are folders that import only downwards, and code uses the field's own words. Names that users see stay. |
 | [Why we kept a leader](leaderless.md) | A leader, with votes sent to all. Having none would gain 9 ms at one site, and stall on the loss of any replica. |
-| [A benchmark that can show the targets](lean-benchmark.md) | Most members run the client's protocol straight on their sockets, all answers go to one audit that forgets what it has judged, and `--one-site` presigns the other sites' batches. Two of its targets are missed. |
+| [A benchmark that can show the targets](lean-benchmark.md) | Most members run the client's protocol straight on their sockets, all answers go to one audit that forgets what it has judged, and `--one-site` presigns the other sites' batches. The generator misses its target of 4 cores. |
 | [Links between replicas, and the operator's way in](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
 | [Our own log, plainly appended to](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
 | [Logbooks on payment ids](logbooks-on-ids.md) | Each name is sent with a number and an id, and the ledger keeps a checksum of the ids for each range of numbers. That replaces claims, bindings, marks, pledges and stars. |
