@@ -7,17 +7,19 @@ use std::{
 };
 
 use kestrel_client::{Completion, Error, FeedEvent, protocol::Origin};
-use kestrel_types::{EventKind, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Request, Seq};
+use kestrel_types::{
+    Details, EventKind, LedgerEvent, MemberId, OfferEnd, Operation, Outcome, Request, Seq,
+};
 
 use super::{
-    tally::Tally,
+    tally::{Fate, Tally},
     told::{Step, Told, Verdict},
     traffic::{Due, RowId, Traffic},
 };
 use crate::model::Payment;
 
 /// Marks the tag of a reaction. Its row is in the lower bits.
-const REACTION_TAG: u64 = 1 << RowId::BITS;
+pub(super) const REACTION_TAG: u64 = 1 << RowId::BITS;
 
 /// The row of the offer that a request with this tag reacts to, if it is a reaction.
 pub(super) fn reaction_of(tag: u64) -> Option<RowId> {
@@ -46,6 +48,8 @@ pub(super) struct Desk {
     pub(super) has_feed: bool,
     /// Whether this machine sends for all members, so that a payer can await its payee's notice.
     pub(super) has_every_payee: bool,
+    /// Whether some payees read no feed, and must be told the [`Fate`] of each offer.
+    pub(super) notes_fates: bool,
 }
 
 impl Desk {
@@ -76,6 +80,7 @@ impl Desk {
 
     pub(super) fn complete(&self, completions: &[Completion]) {
         let (at_us, mut ended) = (self.tally.now_us(), completions.len() as u64);
+        let mut fates = Vec::new();
         self.noting(|told| {
             for Completion { tag, result } in completions {
                 let row = *tag as RowId;
@@ -92,7 +97,9 @@ impl Desk {
                     matches!(verdict, None | Some(Verdict::Decided(Outcome::Refused(_), _)));
                 if is_unmade && step == Step::Answer && self.is_first_such_offer(row) {
                     ended += self.awaited_for_new_row() - 1;
-                    self.tally.refused.lock().push(row);
+                }
+                if self.notes_fates && step == Step::Answer {
+                    fates.push(Fate { offer: row, is_made: !is_unmade });
                 }
                 let (member, is_intact) = (self.member, true);
                 told.extend(verdict.map(|it| Told {
@@ -105,6 +112,9 @@ impl Desk {
                 }));
             }
         });
+        if !fates.is_empty() {
+            self.tally.fates.lock().append(&mut fates);
+        }
         self.tally.ended.fetch_add(ended, SeqCst);
     }
 
@@ -130,8 +140,8 @@ impl Desk {
     ) {
         let (mut awaited, mut ended, mut reactions) = (0, 0, Vec::new());
         self.noting(|told| {
-            for FeedEvent { place, event, .. } in events {
-                let Some((row, is_intact)) = self.identify(event) else {
+            for FeedEvent { place, event, details, .. } in events {
+                let Some((row, is_intact)) = self.identify(event, details.as_ref()) else {
                     self.tally.note_error(&"an event about no offer that was sent");
                     continue;
                 };
@@ -170,7 +180,7 @@ impl Desk {
     }
 
     /// The first row that an event describes. Failing that, the first with its id, and `false`.
-    fn identify(&self, event: &LedgerEvent) -> Option<(RowId, bool)> {
+    fn identify(&self, event: &LedgerEvent, details: Option<&Details>) -> Option<(RowId, bool)> {
         let first = self.traffic.first_offer(event.payer, event.kind.payment_id()?)?;
         let &LedgerEvent { from, to, amount, .. } = event;
         let is_described = |id: &RowId| {
@@ -179,6 +189,7 @@ impl Desk {
                 EventKind::Offered { lifetime_ms, .. } => {
                     event.payee == self.member
                         && row.offer.is_some_and(|it| it.lifetime_ms == lifetime_ms)
+                        && row.details().as_ref() == details
                 }
                 EventKind::OfferEnded(_, end @ OfferEnd::Rejected(_)) => {
                     self.traffic.reaction(*id).is_some_and(|it| it.end == end)
@@ -198,5 +209,49 @@ impl Desk {
             gather(told);
             self.tally.note(self.lane, told);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bench::trace::Trace;
+
+    #[test]
+    fn a_notice_is_intact_only_with_the_very_details_that_were_sent() {
+        let text = "at_us,member,client,seq,from,to,amount,id,lifetime_ms,details,react,react_ms
+            0,1,0,0,10,20,5,7,900,300,1,0";
+        let traffic = Arc::new(Trace::parse(text.as_bytes(), 0).unwrap());
+        let (row, payee) = (traffic.row(0), MemberId(2));
+        let Payment { from, to, amount } = row.payment;
+        let event = LedgerEvent {
+            index: 0,
+            kind: EventKind::Offered { id: row.offer.unwrap().id, lifetime_ms: 900 },
+            payer: MemberId(1),
+            payee,
+            from,
+            to,
+            amount,
+            currency: "EUR".parse().unwrap(),
+            reference: row.reference(Seq(0)),
+        };
+        let desk = Desk {
+            member: payee,
+            lane: 0,
+            tally: Arc::default(),
+            traffic,
+            has_feed: true,
+            has_every_payee: true,
+            notes_fates: false,
+        };
+        let sent = row.details().unwrap().to_vec();
+        let mut flipped = sent.clone();
+        flipped[299] ^= 1;
+        for (bytes, is_intact) in
+            [(sent[..299].to_vec(), false), (flipped, false), (Vec::new(), false), (sent, true)]
+        {
+            let details = Details::new(bytes).unwrap();
+            assert_eq!(desk.identify(&event, details.as_ref()), Some((0, is_intact)));
+        }
     }
 }
