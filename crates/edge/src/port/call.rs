@@ -38,9 +38,9 @@ use crate::http::Rejection;
 /// Large messages that may be decoded at once. One in JSON can take fifty times its size meanwhile.
 const LARGE_DECODES_MAX: usize = 2;
 pub(super) const SUBMIT_STREAM: &str = "/kestrel.v1.Ledger/Submit";
-const FEED_STREAM: &str = "/kestrel.v1.Ledger/Feed";
+pub(super) const FEED_STREAM: &str = "/kestrel.v1.Ledger/Feed";
 /// What a chunk of a response takes besides its bytes.
-const CHUNK_BYTES: usize = 256;
+pub(super) const CHUNK_BYTES: usize = 256;
 
 /// Where members' work runs.
 #[derive(Clone)]
@@ -94,11 +94,12 @@ impl Drop for Charge {
     }
 }
 
-/// Part of a response. It is charged until it has been framed or written, and is dropped.
+/// Part of a response. It is charged until the HTTP library has written it, and drops it.
 pub(super) struct Chunk {
     bytes: Bytes,
     _lease: Lease,
     _call: Arc<Charge>,
+    _counted: Arc<()>,
 }
 
 impl Api {
@@ -188,7 +189,8 @@ impl Call {
 
     pub(super) fn chunk(&self, bytes: Bytes) -> Chunk {
         let lease = self.connection.meter.lease(CHUNK_BYTES + bytes.len());
-        Chunk { bytes, _lease: lease, _call: self.charge.clone() }
+        let counted = self.connection.chunks.clone();
+        Chunk { bytes, _lease: lease, _call: self.charge.clone(), _counted: counted }
     }
 }
 

@@ -61,6 +61,8 @@ pub(super) struct Connection {
     keys: Mutex<HashMap<Identity, JoinSet<()>>>,
     /// For the calls that have ended since the socket last took all that there was to write.
     unwritten: Mutex<Vec<Lease>>,
+    /// Counts the chunks of responses that have not been written: each holds a clone.
+    pub(super) chunks: Arc<()>,
 }
 
 impl Connection {
@@ -73,7 +75,7 @@ impl Connection {
         seat: Seat,
     ) -> Self {
         let read_quota = Arc::new(ReadQuota::new(service.lag().clone()));
-        let (identified, has_joined, certificate, keys, unwritten) = Default::default();
+        let (identified, has_joined, certificate, keys, unwritten, chunks) = Default::default();
         Self {
             service,
             tls,
@@ -87,6 +89,7 @@ impl Connection {
             certificate,
             keys,
             unwritten,
+            chunks,
         }
     }
 

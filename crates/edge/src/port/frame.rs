@@ -8,8 +8,6 @@ pub(super) const PREFACE_BYTES: usize = 24;
 pub(super) const HEAD_BYTES: usize = 9;
 /// What every endpoint accepts. The replica announces no more.
 pub(super) const PAYLOAD_BYTES_MAX: usize = 16 << 10;
-pub(super) const INITIAL_WINDOW_BYTES: i64 = 65_535;
-pub(super) const WINDOW_BYTES_MAX: i64 = i32::MAX as i64;
 
 pub(super) const DATA: u8 = 0;
 pub(super) const HEADERS: u8 = 1;
@@ -23,9 +21,7 @@ pub(super) const ACK: u8 = 0x1;
 pub(super) const PADDED: u8 = 0x8;
 pub(super) const PRIORITY: u8 = 0x20;
 
-const SETTING_BYTES: usize = 6;
-const INITIAL_WINDOW_SETTING: u16 = 4;
-/// A stream's id and a window's increment have a bit that must be ignored.
+/// A stream's id has a bit that must be ignored.
 const RESERVED_BIT: u32 = 1 << 31;
 
 /// What every frame begins with.
@@ -73,24 +69,9 @@ pub(super) fn unpadded(head: Head, payload: &[u8]) -> Option<&[u8]> {
     rest.get(..rest.len().checked_sub((*padding_bytes).into())?)
 }
 
-/// What a WINDOW_UPDATE frame adds, unless it is malformed.
-pub(super) fn increment(payload: &[u8]) -> Option<i64> {
-    let more = u32::from_be_bytes(payload.try_into().ok()?) & !RESERVED_BIT;
-    (more > 0).then_some(more.into())
-}
-
 pub(super) fn window_update(stream: u32, increment: u32) -> Vec<u8> {
     let head = Head { length: size_of::<u32>(), kind: WINDOW_UPDATE, flags: 0, stream };
     [&head.bytes()[..], &increment.to_be_bytes()].concat()
-}
-
-/// The streams' window that a SETTINGS frame sets, if it does.
-pub(super) fn initial_window(payload: &[u8]) -> Option<u32> {
-    let (settings, _) = payload.as_chunks::<SETTING_BYTES>();
-    settings.iter().rev().find_map(|setting| {
-        let mut setting = &setting[..];
-        (setting.get_u16() == INITIAL_WINDOW_SETTING).then(|| setting.get_u32())
-    })
 }
 
 /// An error of the caller's that closes its connection.

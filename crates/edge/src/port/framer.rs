@@ -1,15 +1,16 @@
-//! The DATA frames and the flow control of one HTTP/2 connection, with no IO.
+//! The DATA frames of a member's two *hot* streams, `Submit` and `Feed`, with no IO.
 //!
-//! It stands between the socket and `h2`, which keeps all that is seldom needed and hard to get right: HPACK, the
-//! states of streams, settings, pings and errors. A message on an open stream never reaches `h2`.
+//! It stands between the socket and `h2`, which keeps all else: other calls, HPACK, the states of streams, settings,
+//! errors and the caller's windows. Most messages of a hot stream never reach `h2`.
 //!
-//! - **Output.** It frames the body of every response, and keeps the caller's windows. `h2` sends only a response's
-//!   head and its end, and never hears of those windows. What `h2` writes tells which streams are open.
-//! - **Input.** It takes the DATA of the streams that are [tapped](Framer::tap), and returns their window as the
-//!   call reads. Any frame that is not plainly sound goes to `h2`, which names the error.
+//! - **Input.** It takes the DATA of a stream that is [tapped](Framer::tap), and returns its window as the call
+//!   reads. Any frame that is not plainly sound goes to `h2`, which names the error.
+//! - **Output.** All streams share the connection's send window, so only `h2` may spend it. A hot stream therefore
+//!   draws *credit* from `h2` for several messages at once, by sending filler through it. The framer drops the
+//!   filler, and sends as many real bytes in its place. It refunds unused credit with a window update for `h2`.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::BTreeMap,
     io, mem,
     task::{Poll, Waker},
 };
@@ -31,6 +32,13 @@ const IDLE_BUFFER_BYTES_MAX: usize = 2 << 10;
 /// Window is returned in lumps of at least this size.
 const RETURNED_BYTES_MIN: usize = 32 << 10;
 
+/// The least credit that a stream draws. The caller takes unused credit for open window, so it must be far less than
+/// the part of a window at which any caller returns the rest.
+const CREDIT_BYTES_MIN: usize = 4 << 10;
+pub(super) const CREDIT_BYTES_MAX: usize = 64 << 10;
+/// For the same reason, further streams of a connection go through `h2`.
+const HOT_STREAMS_MAX: usize = 2;
+
 /// `B` is a part of a response's body.
 pub(super) struct Framer<B> {
     /// Its output is what `h2` has yet to read.
@@ -39,38 +47,46 @@ pub(super) struct Framer<B> {
     passing_bytes: usize,
     /// The start of a frame that is needed whole, or of a frame's head.
     partial: Vec<u8>,
-    /// Those on which the replica may still send.
-    streams: BTreeMap<u32, Stream<B>>,
+    /// Those on which the replica may still send, each with whether its input has ended.
+    open: BTreeMap<u32, bool>,
     newest_stream: u32,
-    /// The tapped streams that still get their input through `h2`.
-    new_taps: Vec<u32>,
+    /// They take turns at the output.
+    hot: Vec<Hot<B>>,
     /// The connection's window for the input of all tapped streams.
     receive_window: ReceiveWindow,
-    /// The streams whose [`ReceiveWindow`] is worth returning.
-    owed_window: BTreeSet<u32>,
-    /// What the caller lets the connection send.
-    send_window: i64,
-    /// What it lets a new stream send. A setting counts from its acknowledgement on.
-    initial_window: i64,
-    unacknowledged_settings: VecDeque<Option<u32>>,
-    /// The streams that may have something to send. They take turns, from `next_turn` on.
-    sending: BTreeSet<u32>,
-    next_turn: u32,
-    /// Whole frames.
+    /// What `h2` is owed of the connection's send window.
+    refund: usize,
+    /// What `h2` has yet to write of its present frame, and the stream if that is filler.
+    h2_rest: (usize, Option<u32>),
+    /// Whole frames, but for the one that `h2` is writing.
     output: Vec<u8>,
-    /// Whether `h2` waits for room in the output, and so has the first claim on it.
+    /// Whether `h2` waits for room in the output.
     is_h2_waiting: bool,
 }
 
-struct Stream<B> {
-    /// Whether the response's head has gone before.
-    has_head: bool,
-    /// Its send window, less the initial one.
-    credit: i64,
+struct Hot<B> {
+    id: u32,
+    /// What it may send.
+    credit: usize,
+    /// The filler that `h2` has been given, and has not written.
+    filler: usize,
+    /// What `h2` is owed of the stream's send window.
+    refund: usize,
+    /// Once set, it keeps no credit, so that no filler holds up its trailers.
+    is_finished: bool,
     unsent: Option<B>,
     writer: Option<Waker>,
-    has_input_ended: bool,
     tap: Option<Tap>,
+}
+
+/// What the writer of a hot stream is to do next.
+pub(super) enum Step {
+    /// All has been framed.
+    GoOn,
+    /// Send this much filler through `h2`.
+    DrawCredit(usize),
+    /// The stream has been reset.
+    Stop,
 }
 
 #[derive(Default)]
@@ -102,12 +118,10 @@ impl ReceiveWindow {
         (self.unread, self.read) = (self.unread - bytes, self.read + bytes);
     }
 
-    fn is_owed(&self) -> bool {
-        self.read >= RETURNED_BYTES_MIN
-    }
-
     fn give_back(&mut self, stream: u32, output: &mut Vec<u8>) {
-        output.extend(frame::window_update(stream, mem::take(&mut self.read) as u32));
+        if self.read >= RETURNED_BYTES_MIN {
+            output.extend(frame::window_update(stream, mem::take(&mut self.read) as u32));
+        }
     }
 }
 
@@ -118,16 +132,12 @@ impl<B: Buf> Framer<B> {
             to_h2: hpack::Frames::new(),
             passing_bytes: frame::PREFACE_BYTES,
             partial: Vec::new(),
-            streams: BTreeMap::new(),
+            open: BTreeMap::new(),
             newest_stream: 0,
-            new_taps: Vec::new(),
+            hot: Vec::new(),
             receive_window: ReceiveWindow::default(),
-            owed_window: BTreeSet::new(),
-            send_window: frame::INITIAL_WINDOW_BYTES,
-            initial_window: frame::INITIAL_WINDOW_BYTES,
-            unacknowledged_settings: VecDeque::new(),
-            sending: BTreeSet::new(),
-            next_turn: 0,
+            refund: 0,
+            h2_rest: (0, None),
             output: Vec::new(),
             is_h2_waiting: false,
         }
@@ -137,9 +147,7 @@ impl<B: Buf> Framer<B> {
     /// It fails if the connection must close.
     pub(super) fn receive(&mut self, mut input: &[u8]) -> io::Result<()> {
         if self.passing_bytes == 0 && self.to_h2.is_acknowledged() {
-            for id in mem::take(&mut self.new_taps) {
-                self.tap_of(id).into_iter().for_each(|tap| tap.is_active = true);
-            }
+            self.hot.iter_mut().flat_map(|hot| &mut hot.tap).for_each(|tap| tap.is_active = true);
         }
         while !input.is_empty() {
             if self.passing_bytes > 0 {
@@ -147,6 +155,7 @@ impl<B: Buf> Framer<B> {
                 let passing = passing.expect("it is no longer than the input");
                 self.passing_bytes -= passing.len();
                 self.to_h2.push(passing)?;
+                self.pay_refunds()?;
             } else if let Some(whole) =
                 input.get(..self.needed_bytes(input)).filter(|_| self.partial.is_empty())
             {
@@ -166,11 +175,15 @@ impl<B: Buf> Framer<B> {
 
     /// How much must be at hand of the frame that begins with `start`: its head, or all of it.
     fn needed_bytes(&self, start: &[u8]) -> usize {
-        let is_read_here = |head: &Head| {
-            head.length <= frame::PAYLOAD_BYTES_MAX
-                && matches!(head.kind, frame::DATA | frame::SETTINGS | frame::WINDOW_UPDATE)
+        let is_tapped = |head: &Head| {
+            let is_active = |hot: &Hot<B>| hot.tap.as_ref().is_some_and(|tap| tap.is_active);
+            (head.kind == frame::DATA && head.length <= frame::PAYLOAD_BYTES_MAX)
+                && self.hot.iter().any(|hot| hot.id == head.stream && is_active(hot))
         };
-        frame::HEAD_BYTES + Head::parse(start).filter(is_read_here).map_or(0, |head| head.length)
+        // A tap may go while its frame arrives.
+        let is_begun = self.partial.len() > frame::HEAD_BYTES;
+        let whole = Head::parse(start).filter(|head| is_begun || is_tapped(head));
+        frame::HEAD_BYTES + whole.map_or(0, |head| head.length)
     }
 
     fn receive_frame(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -179,17 +192,9 @@ impl<B: Buf> Framer<B> {
         self.passing_bytes = head.length - payload.len();
         match head.kind {
             frame::DATA if self.receive_data(head, payload)? => return Ok(()),
-            frame::WINDOW_UPDATE if self.receive_window_update(head.stream, payload)? => {
-                return Ok(());
-            }
-            frame::SETTINGS if !head.has(frame::ACK) => {
-                self.unacknowledged_settings.push_back(frame::initial_window(payload));
-            }
             frame::HEADERS if head.stream > self.newest_stream => {
                 self.newest_stream = head.stream;
-                let (has_head, credit, unsent, writer, has_input_ended, tap) = Default::default();
-                let stream = Stream { has_head, credit, unsent, writer, has_input_ended, tap };
-                self.streams.insert(head.stream, stream);
+                self.open.insert(head.stream, false);
             }
             frame::RST_STREAM => self.close(head.stream),
             _ => {}
@@ -199,15 +204,16 @@ impl<B: Buf> Framer<B> {
     }
 
     fn note_end_of_input(&mut self, head: Head) {
-        if let Some(stream) = self.streams.get_mut(&head.stream).filter(|_| head.ends_stream()) {
-            stream.has_input_ended = true;
+        if head.ends_stream() {
+            self.open.entry(head.stream).and_modify(|has_input_ended| *has_input_ended = true);
         }
     }
 
     /// Says whether it has taken the frame.
     fn receive_data(&mut self, head: Head, payload: &[u8]) -> io::Result<bool> {
-        let stream = self.streams.get_mut(&head.stream).filter(|stream| !stream.has_input_ended);
-        let tap = stream.and_then(|stream| stream.tap.as_mut()).filter(|tap| tap.is_active);
+        let takes_input = self.open.get(&head.stream) == Some(&false);
+        let hot = self.hot.iter_mut().find(|hot| hot.id == head.stream && takes_input);
+        let tap = hot.and_then(|hot| hot.tap.as_mut()).filter(|tap| tap.is_active);
         let data = frame::unpadded(head, payload).filter(|data| !data.is_empty());
         let (Some(tap), Some(data)) = (tap, data) else { return Ok(false) };
         tap.window.take(payload.len(), STREAM_WINDOW_BYTES)?;
@@ -224,47 +230,35 @@ impl<B: Buf> Framer<B> {
         Ok(true)
     }
 
-    /// Says whether it has taken the frame.
-    fn receive_window_update(&mut self, id: u32, payload: &[u8]) -> io::Result<bool> {
-        let is_idle = id > self.newest_stream || (id != 0 && id.is_multiple_of(2));
-        let Some(more) = frame::increment(payload).filter(|_| !is_idle) else { return Ok(false) };
-        let window = if id == 0 {
-            self.send_window += more;
-            self.send_window
-        } else if let Some(stream) = self.streams.get_mut(&id) {
-            stream.credit += more;
-            self.sending.extend(stream.unsent.as_ref().map(|_| id));
-            self.initial_window + stream.credit
-        } else {
-            0
-        };
-        if window > frame::WINDOW_BYTES_MAX {
-            // `h2` has spent nothing of the connection's window, so this has it report the overflow.
-            self.to_h2.push(&frame::window_update(0, frame::WINDOW_BYTES_MAX as u32))?;
+    /// Makes the stream hot if there is room for it, and says whether it did. The connection must be a member's.
+    pub(super) fn make_hot(&mut self, id: u32) -> bool {
+        let has_room = self.hot.len() < HOT_STREAMS_MAX && self.open.contains_key(&id);
+        if has_room {
+            let (credit, filler, refund, is_finished, unsent, writer, tap) = Default::default();
+            self.hot.push(Hot { id, credit, filler, refund, is_finished, unsent, writer, tap });
         }
-        Ok(true)
+        has_room
     }
 
-    /// Soon the stream's DATA no longer goes to `h2`, and must be [taken](Self::take_input) here. The connection
-    /// must be a member's, and the request must have no length for `h2` to check.
+    /// Soon the hot stream's DATA no longer goes to `h2`, and must be [taken](Self::take_input) here. The request must
+    /// have no length for `h2` to check.
     pub(super) fn tap(&mut self, id: u32) {
-        if let Some(stream) = self.streams.get_mut(&id) {
-            stream.tap = Some(Tap::default());
-            self.new_taps.push(id);
-        }
+        self.hot(id).into_iter().for_each(|hot| hot.tap = Some(Tap::default()));
     }
 
     /// Discards the stream's input, and leaves the rest to `h2`.
     pub(super) fn untap(&mut self, id: u32) {
-        if let Some(tap) = self.streams.get_mut(&id).and_then(|stream| stream.tap.take()) {
+        if let Some(tap) = self.hot(id).and_then(|hot| hot.tap.take()) {
             self.receive_window.release(tap.window.unread);
-            self.new_taps.retain(|other| *other != id);
-            self.owed_window.remove(&id);
         }
     }
 
+    fn hot(&mut self, id: u32) -> Option<&mut Hot<B>> {
+        self.hot.iter_mut().find(|hot| hot.id == id)
+    }
+
     fn tap_of(&mut self, id: u32) -> Option<&mut Tap> {
-        self.streams.get_mut(&id)?.tap.as_mut()
+        self.hot(id)?.tap.as_mut()
     }
 
     /// What has arrived since the last call. It follows all that `h2` has of the stream by now.
@@ -279,120 +273,163 @@ impl<B: Buf> Framer<B> {
         let Some(tap) = self.tap_of(id) else { return bytes };
         let own = bytes.min(tap.window.unread);
         tap.window.release(own);
-        if tap.window.is_owed() {
-            self.owed_window.insert(id);
-        }
         self.receive_window.release(own);
         bytes - own
     }
 
     fn close(&mut self, id: u32) {
         self.untap(id);
-        self.sending.remove(&id);
-        self.streams.remove(&id).and_then(|stream| stream.writer).into_iter().for_each(Waker::wake);
+        self.open.remove(&id);
+        for hot in self.hot.extract_if(.., |hot| hot.id == id) {
+            self.refund += hot.credit;
+            hot.writer.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    /// Gives `h2` the window that it is owed, unless it is in the middle of a frame.
+    pub(super) fn pay_refunds(&mut self) -> io::Result<()> {
+        let streams = self.hot.iter_mut().map(|hot| (hot.id, &mut hot.refund));
+        for (id, refund) in streams.chain([(0, &mut self.refund)]) {
+            if *refund > 0 && self.passing_bytes == 0 {
+                self.to_h2.push(&frame::window_update(id, mem::take(refund) as u32))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<B> Hot<B> {
+    /// Returns how much that was.
+    fn give_up_credit(&mut self) -> usize {
+        self.refund += self.credit;
+        self.writer.take().into_iter().for_each(Waker::wake);
+        mem::take(&mut self.credit)
     }
 }
 
 /// Output.
 impl<B: Buf> Framer<B> {
-    /// Takes all of these whole frames, unless there is no room. Says whether it did.
-    pub(super) fn send_for_h2(&mut self, frames: &[u8]) -> io::Result<bool> {
-        self.is_h2_waiting = self.output.len() >= OUTPUT_BYTES_MAX;
-        if self.is_h2_waiting {
-            return Ok(false);
+    /// Takes as much as there is room for, and says how much that was. No frame's head may be cut.
+    pub(super) fn send_for_h2(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut rest = bytes;
+        if self.output.len() < OUTPUT_BYTES_MAX {
+            // Each gets a part of the output, however much the other has to send.
+            self.fill_output();
+            let full = self.output.len() + OUTPUT_BYTES_MAX;
+            while !rest.is_empty() && self.output.len() < full {
+                self.take_from_h2(&mut rest)?;
+            }
         }
-        let mut rest = frames;
-        while !rest.is_empty() {
-            let cut = || io::Error::other("`h2` has written a part of a frame");
-            let head = Head::parse(rest).ok_or_else(cut)?;
-            rest = rest.get(frame::HEAD_BYTES + head.length..).ok_or_else(cut)?;
-            self.note_sent(head);
+        self.is_h2_waiting = !rest.is_empty();
+        Ok(bytes.len() - rest.len())
+    }
+
+    /// Takes a frame's head, or a part of its payload.
+    fn take_from_h2(&mut self, rest: &mut &[u8]) -> io::Result<()> {
+        let (left, filler_of) = self.h2_rest;
+        if left == 0 {
+            let head = Head::parse(rest).ok_or_else(|| io::Error::other("`h2` has cut a head"))?;
+            // Filler for a stream that the caller has reset goes out, and is ignored there.
+            let is_filler =
+                head.kind == frame::DATA && head.length > 0 && self.hot(head.stream).is_some();
+            self.h2_rest = (head.length, is_filler.then_some(head.stream));
+            if !is_filler {
+                self.output.extend(head.bytes());
+                self.note_sent(head);
+            }
+            rest.advance(frame::HEAD_BYTES);
+            return Ok(());
         }
-        self.output.extend_from_slice(frames);
-        Ok(true)
+        let bytes = left.min(rest.len()).min(OUTPUT_BYTES_MAX);
+        match filler_of.map(|id| self.hot(id)) {
+            None => self.output.extend_from_slice(&rest[..bytes]),
+            Some(None) => self.refund += bytes,
+            Some(Some(hot)) => {
+                (hot.filler, hot.credit) = (hot.filler - bytes, hot.credit + bytes);
+                if hot.is_finished {
+                    self.refund += hot.give_up_credit();
+                }
+            }
+        }
+        self.h2_rest.0 -= bytes;
+        rest.advance(bytes);
+        Ok(())
     }
 
     fn note_sent(&mut self, head: Head) {
         if head.ends_stream() || head.kind == frame::RST_STREAM {
             self.close(head.stream);
-        } else if head.kind == frame::HEADERS
-            && let Some(stream) = self.streams.get_mut(&head.stream)
-        {
-            stream.has_head = true;
-            self.sending.insert(head.stream);
-        } else if head.kind == frame::SETTINGS
-            && head.has(frame::ACK)
-            && let Some(Some(window)) = self.unacknowledged_settings.pop_front()
-        {
-            self.initial_window = window.into();
-            let waiting = self.streams.iter().filter(|(_, stream)| stream.unsent.is_some());
-            self.sending.extend(waiting.map(|(id, _)| id));
+        } else if head.kind == frame::SETTINGS && head.has(frame::ACK) {
+            // The caller may have made its streams' windows smaller.
+            self.refund += self.hot.iter_mut().map(Hot::give_up_credit).sum::<usize>();
         }
     }
 
-    /// Ready once all that the stream was given has been framed, or with `None` once it has been reset.
-    pub(super) fn poll_sent(&mut self, id: u32, writer: &Waker) -> Poll<Option<()>> {
-        match self.streams.get_mut(&id) {
-            Some(stream) if stream.unsent.is_some() => {
-                stream.writer = Some(writer.clone());
-                Poll::Pending
-            }
-            stream => Poll::Ready(stream.map(drop)),
-        }
-    }
-
-    /// Adds to a response's body. What came before must have been [sent](Self::poll_sent).
+    /// Adds to a hot stream's body. What came before must have been [framed](Self::poll_sent).
     pub(super) fn send(&mut self, id: u32, bytes: B) {
-        if let Some(stream) = self.streams.get_mut(&id).filter(|_| bytes.has_remaining()) {
-            assert!(stream.unsent.replace(bytes).is_none(), "a stream sends one part at a time");
-            self.sending.insert(id);
+        if let Some(hot) = self.hot(id).filter(|_| bytes.has_remaining()) {
+            assert!(hot.unsent.replace(bytes).is_none(), "a stream sends one part at a time");
         }
     }
 
-    /// Frames as much as the windows and the room allow, and says whether there is any output.
-    pub(super) fn fill_output(&mut self) -> bool {
-        while !self.is_h2_waiting && self.output.len() < OUTPUT_BYTES_MAX {
-            if self.receive_window.is_owed() {
-                self.receive_window.give_back(0, &mut self.output);
-            } else if let Some(id) = self.owed_window.pop_first() {
-                let tap = self.streams.get_mut(&id).and_then(|stream| stream.tap.as_mut());
-                tap.expect("only a tap is owed window").window.give_back(id, &mut self.output);
-            } else if self.send_window > 0
-                && let Some(&id) =
-                    self.sending.range(self.next_turn..).next().or(self.sending.first())
-            {
-                self.next_turn = id + 1;
-                self.frame_data(id);
-            } else {
-                break;
+    /// Pending while the stream waits for room, or for credit that it has drawn.
+    pub(super) fn poll_sent(&mut self, id: u32, writer: &Waker) -> Poll<Step> {
+        let Some(hot) = self.hot(id) else { return Poll::Ready(Step::Stop) };
+        let Some(unsent) = &hot.unsent else { return Poll::Ready(Step::GoOn) };
+        let lacking = unsent.remaining().saturating_sub(hot.credit + hot.filler);
+        if lacking == 0 {
+            hot.writer = Some(writer.clone());
+            return Poll::Pending;
+        }
+        let bytes = lacking.clamp(CREDIT_BYTES_MIN, CREDIT_BYTES_MAX);
+        hot.filler += bytes;
+        Poll::Ready(Step::DrawCredit(bytes))
+    }
+
+    /// The hot stream sends no more.
+    pub(super) fn finish(&mut self, id: u32) {
+        if let Some(hot) = self.hot(id) {
+            (hot.is_finished, hot.unsent) = (true, None);
+            self.refund += hot.give_up_credit();
+        }
+    }
+
+    /// Frames as much as the credit and the room allow.
+    pub(super) fn fill_output(&mut self) {
+        if matches!(self.h2_rest, (1.., None)) || self.output.len() >= OUTPUT_BYTES_MAX {
+            return;
+        }
+        self.receive_window.give_back(0, &mut self.output);
+        for hot in &mut self.hot {
+            hot.tap.iter_mut().for_each(|tap| tap.window.give_back(hot.id, &mut self.output));
+            let Some(unsent) = &mut hot.unsent else { continue };
+            let room = OUTPUT_BYTES_MAX.saturating_sub(self.output.len() + frame::HEAD_BYTES);
+            let length = unsent.remaining().min(hot.credit).min(room);
+            if length > 0 {
+                let head = Head { length, kind: frame::DATA, flags: 0, stream: hot.id };
+                self.output.extend(head.bytes());
+                self.output.put(unsent.take(length));
+                hot.credit -= length;
+            }
+            if !unsent.has_remaining() {
+                hot.unsent = None;
+                hot.writer.take().into_iter().for_each(Waker::wake);
             }
         }
-        !self.output.is_empty()
+        if self.hot.first().is_some_and(|hot| hot.unsent.is_some()) {
+            self.hot.rotate_left(1);
+        }
     }
 
-    fn frame_data(&mut self, id: u32) {
-        let stream = self.streams.get_mut(&id).expect("a stream that closes stops sending");
-        let window = self.send_window.min(self.initial_window + stream.credit);
-        let Some(unsent) = stream.unsent.as_mut().filter(|_| stream.has_head && window > 0) else {
-            self.sending.remove(&id);
-            return;
-        };
-        let room = (OUTPUT_BYTES_MAX - self.output.len()).saturating_sub(frame::HEAD_BYTES).max(1);
-        let length = unsent.remaining().min(window as usize).min(room);
-        self.output.extend(Head { length, kind: frame::DATA, flags: 0, stream: id }.bytes());
-        self.output.put(unsent.take(length));
-        self.send_window -= length as i64;
-        stream.credit -= length as i64;
-        if !unsent.has_remaining() {
-            stream.unsent = None;
-            self.sending.remove(&id);
-            stream.writer.take().into_iter().for_each(Waker::wake);
-        }
+    /// Whether there is anything for the socket, or a refund for `h2`.
+    pub(super) fn has_news(&self) -> bool {
+        !self.output.is_empty() || self.refund > 0
     }
 
     /// Takes what is to be written next, in exchange for an `empty` buffer.
     pub(super) fn swap_output(&mut self, empty: &mut Vec<u8>) {
-        if self.fill_output() {
+        self.fill_output();
+        if !self.output.is_empty() {
             mem::swap(&mut self.output, empty);
         } else {
             [&mut self.output, empty]
@@ -408,7 +445,7 @@ impl<B: Buf> Framer<B> {
 
     /// Ends every stream, so that nothing follows what `h2` wrote last.
     pub(super) fn close_all(&mut self) {
-        while let Some(&id) = self.streams.keys().next() {
+        while let Some(id) = self.hot.first().map(|hot| hot.id) {
             self.close(id);
         }
         self.receive_window = ReceiveWindow::default();

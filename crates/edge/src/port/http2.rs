@@ -12,12 +12,12 @@ use std::{
 };
 
 use axum::{
-    body::{Body, HttpBody},
-    http::{HeaderMap, Request, Response, header::CONTENT_LENGTH, request::Parts},
+    body::HttpBody,
+    http::{Request, Response, header::CONTENT_LENGTH, request::Parts},
 };
 use futures_util::{FutureExt, future::poll_fn};
 use h2::{
-    Ping, PingPong, Reason, RecvStream,
+    Ping, PingPong, Reason, RecvStream, SendStream,
     server::{self, SendResponse},
 };
 use http_body_util::BodyExt;
@@ -28,13 +28,13 @@ use tokio::{
 };
 
 use super::{
-    call::{Api, Call, Chunk, SUBMIT_STREAM},
+    call::{Api, CHUNK_BYTES, Call, Chunk, FEED_STREAM, SUBMIT_STREAM},
     connection::Connection,
     framer::{MEMBER_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     head,
     inbound::{self, Inbound},
     socket::Socket,
-    wire::{Outlet, Pipe, Tap, Wire},
+    wire::{Outlet, Pipe, Wire},
 };
 
 const STREAMS_MAX: u32 = 1024;
@@ -43,6 +43,8 @@ const STREAMS_MAX: u32 = 1024;
 /// reading would keep the bodies from the calls that await them.
 const STRANGERS_STREAMS_MAX: usize = 16;
 const HEADERS_BYTES_MAX: u32 = 8 << 10;
+/// A response is not asked for more while this much of it is unsent.
+const UNSENT_BYTES_MAX: usize = 128 << 10;
 /// Streams that were reset, and are remembered so that their late frames are no error.
 const RESET_STREAMS_MAX: usize = 128;
 /// What `h2` keeps for as long as the connection lasts, for each stream that it has held at once.
@@ -53,10 +55,8 @@ const KEPT_STREAMS_MAX: usize = 32 << 10;
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// `h2` sends no data but the empty frame that ends a stream.
-type NoData = &'static [u8];
-type Session = server::Connection<Pipe<Chunk>, NoData>;
-type Accepted = Result<(Request<RecvStream>, SendResponse<NoData>), h2::Error>;
+type Session = server::Connection<Pipe<Chunk>, Chunk>;
+type Accepted = Result<(Request<RecvStream>, SendResponse<Chunk>), h2::Error>;
 
 /// Fails with the reason why the replica hung up, if it did.
 pub(super) async fn serve(
@@ -71,6 +71,7 @@ pub(super) async fn serve(
         .header_table_size(0)
         .max_header_list_size(HEADERS_BYTES_MAX)
         .initial_window_size(STREAM_WINDOW_BYTES)
+        .max_send_buffer_size(UNSENT_BYTES_MAX)
         .handshake(pipe);
     let mut session: Session =
         connection.drive(wire.drive(handshake)).await.map_err(|_| "failed_handshake")?;
@@ -106,9 +107,12 @@ async fn accept(
     // Dropping the set ends the calls, and frees what they hold.
     let mut calls = JoinSet::new();
     let (mut tables, mut is_members) = (connection.meter.lease(0), false);
-    while let Some(accepted) = connection
-        .drive(wire.drive(poll_fn(|context| poll_accept(&mut session, &mut tables, context))))
-        .await?
+    while let Some(accepted) =
+        connection
+            .drive(wire.drive(poll_fn(|context| {
+                poll_accept(connection, &mut session, &mut tables, context)
+            })))
+            .await?
     {
         let (request, mut responder) = match accepted {
             Ok(call) => call,
@@ -138,13 +142,12 @@ async fn accept(
         let call = Call::new(api, connection, &head, admission);
         let (runtime, is_long_lived) =
             (call.runtime(), is_members && head.uri.path() == SUBMIT_STREAM);
-        let stream = responder.stream_id().as_u32();
-        let is_tapped = is_long_lived && !head.headers.contains_key(CONTENT_LENGTH);
-        let (input, outlet) = ((body, is_tapped.then(|| wire.tap(stream))), wire.outlet(stream));
+        let is_hot = is_members && matches!(head.uri.path(), SUBMIT_STREAM | FEED_STREAM);
+        let outlet = is_hot.then(|| wire.make_hot(responder.stream_id().as_u32())).flatten();
         // Boxed, because a task that has ended keeps its size until it is joined.
         let call = arrival::scope(
             connection.read_quota.input.since(),
-            run(call, head, input, responder, outlet),
+            run(call, head, body, responder, outlet),
         );
         if is_long_lived {
             calls.spawn(connection.seat.clone().run(Box::pin(call)).map(drop));
@@ -155,25 +158,29 @@ async fn accept(
     Ok(())
 }
 
-/// Charges for `h2`'s tables of streams, which never shrink. It does
+/// Charges for `h2`'s tables of streams and of unsent frames, neither of which ever shrinks. It does
 /// so at every poll, since `h2` answers some streams by itself and never hands them over.
 fn poll_accept(
+    connection: &Connection,
     session: &mut Session,
     tables: &mut Lease,
     context: &mut Context<'_>,
 ) -> Poll<Result<Option<Accepted>, &'static str>> {
     let (polled, kept) = (session.poll_accept(context), session.num_wired_streams());
-    tables.grow_to(kept * TABLES_BYTES);
+    let unsent = Arc::strong_count(&connection.chunks) - 1;
+    tables.grow_to(kept * TABLES_BYTES + unsent * CHUNK_BYTES);
     if kept > KEPT_STREAMS_MAX { Poll::Ready(Err("holds_too_much_memory")) } else { polled.map(Ok) }
 }
 
 async fn run(
     call: Call,
     head: Parts,
-    (body, tap): (RecvStream, Option<Tap<Chunk>>),
-    responder: SendResponse<NoData>,
-    outlet: Outlet<Chunk>,
+    body: RecvStream,
+    responder: SendResponse<Chunk>,
+    outlet: Option<Outlet<Chunk>>,
 ) {
+    let is_tapped = head.uri.path() == SUBMIT_STREAM && !head.headers.contains_key(CONTENT_LENGTH);
+    let tap = outlet.as_ref().filter(|_| is_tapped).map(Outlet::tap);
     let (body, pump) = inbound::split(body, tap, call.connection.meter.lease(0));
     let mut work = pin!(call.run(answer(&call, head, body, responder, outlet)));
     // The pump runs even while the call waits for CPU time. Its own cost is a copy of what the
@@ -190,53 +197,57 @@ async fn answer(
     call: &Call,
     head: Parts,
     body: Inbound,
-    mut responder: SendResponse<NoData>,
-    outlet: Outlet<Chunk>,
+    mut responder: SendResponse<Chunk>,
+    outlet: Option<Outlet<Chunk>>,
 ) -> Option<()> {
     let response = tokio::select! {
         biased;
         response = call.respond(head, body) => response,
         _ = poll_fn(|context| responder.poll_reset(context)) => return None,
     };
-    let (head, body) = response.into_parts();
-    let is_empty = body.is_end_stream();
-    let mut stream = responder.send_response(Response::from_parts(head, ()), is_empty).ok()?;
-    if is_empty {
-        return Some(());
+    let (head, mut body) = response.into_parts();
+    let mut is_last = body.is_end_stream();
+    let mut stream = responder.send_response(Response::from_parts(head, ()), is_last).ok()?;
+    // A stream's encoder keeps a buffer for its largest message.
+    let (mut encoder, reset) = (call.connection.meter.lease(0), Gate::default());
+    while !is_last {
+        let frame = tokio::select! {
+            biased;
+            frame = body.frame() => frame,
+            _ = poll_fn(|context| reset.poll(context, |it| stream.poll_reset(it))) => return None,
+        };
+        is_last = frame.is_none() || body.is_end_stream();
+        let bytes = match frame.transpose().ok()?.map(|frame| frame.into_data()) {
+            Some(Ok(bytes)) => bytes,
+            Some(Err(frame)) => {
+                return stream.send_trailers(head::bounded(frame.into_trailers().ok()?)).ok();
+            }
+            None => Default::default(),
+        };
+        let (length, chunk) = (bytes.len(), call.chunk(bytes));
+        encoder.grow_to(if is_last { 0 } else { length });
+        if let Some(outlet) = &outlet {
+            outlet.send(chunk, |filler| stream.send_data(call.chunk(filler), false).ok()).await?;
+            if is_last {
+                stream.send_data(call.chunk(Default::default()), true).ok()?;
+            }
+            continue;
+        }
+        if !is_last {
+            until_room(&mut stream).await?;
+            // `h2` keeps one waker for both.
+            reset.open();
+        }
+        stream.send_data(chunk, is_last).ok()?;
     }
-    let reset = Gate::default();
-    let trailers = tokio::select! {
-        biased;
-        trailers = send_body(call, body, &outlet) => trailers?,
-        _ = poll_fn(|context| reset.poll(context, |it| stream.poll_reset(it))) => return None,
-    };
-    match trailers {
-        Some(trailers) => stream.send_trailers(trailers).ok(),
-        None => stream.send_data(&[], true).ok(),
-    }
+    Some(())
 }
 
-/// Returns the trailers, if there are any, once all else has been framed. `None` if it was cut short.
-async fn send_body(
-    call: &Call,
-    mut body: Body,
-    outlet: &Outlet<Chunk>,
-) -> Option<Option<HeaderMap>> {
-    // A stream's encoder keeps a buffer for its largest message.
-    let (mut encoder, mut trailers) = (call.connection.meter.lease(0), None);
-    while trailers.is_none()
-        && !body.is_end_stream()
-        && let Some(frame) = body.frame().await
-    {
-        match frame.ok()?.into_data() {
-            Ok(bytes) => {
-                encoder.grow_to(if body.is_end_stream() { 0 } else { bytes.len() });
-                outlet.send(call.chunk(bytes)).await?;
-            }
-            Err(frame) => trailers = Some(head::bounded(frame.into_trailers().ok()?)),
-        }
+/// Waits until the caller has read most of what was sent before.
+async fn until_room(stream: &mut SendStream<Chunk>) -> Option<()> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
     }
-    drop((body, encoder));
-    outlet.flush().await?;
-    Some(trailers)
+    Some(())
 }

@@ -10,7 +10,7 @@
 //! ```
 //!
 //! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them. The [`framer`] keeps the messages of
-//! open streams away from `h2`, and [`wire`] joins it to the socket. [`socket`] and
+//! `Submit` and `Feed` away from `h2`, and [`wire`] joins it to the socket. [`socket`] and
 //! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet,
 //! [`hpack`] keeps `h2` from holding on to old input, [`head`] bounds a response's headers, and
 //! [`urgency`] says when input can wait.

@@ -11,17 +11,19 @@ use std::{
     task::{Context, Poll, Waker, ready},
 };
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::poll_fn;
 use kestrel_net::gate::Gate;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::framer::Framer;
+use super::framer::{CREDIT_BYTES_MAX, Framer, Step};
 
 const READ_BYTES_MAX: usize = 4 << 10;
 /// The task yields after this many writes.
 const WRITES_MAX: usize = 8;
+
+static FILLER: [u8; CREDIT_BYTES_MAX] = [0; CREDIT_BYTES_MAX];
 
 /// The connection's end.
 pub(super) struct Wire<S, B> {
@@ -36,14 +38,16 @@ pub(super) struct Wire<S, B> {
 /// What `h2` has in place of the socket. The wire polls `h2` again when it can go on, so this keeps no waker.
 pub(super) struct Pipe<B>(Arc<Mutex<Shared<B>>>);
 
-/// Where a call writes its response's body.
-pub(super) struct Outlet<B> {
+/// Where a call writes the body of a hot stream. Its trailers may wait until this is dropped.
+pub(super) struct Outlet<B: Buf>(HotStream<B>);
+
+/// Where a call reads the input that has bypassed `h2`.
+pub(super) struct Tap<B: Buf>(HotStream<B>);
+
+struct HotStream<B> {
     shared: Arc<Mutex<Shared<B>>>,
     stream: u32,
 }
-
-/// Where a call reads the input that has bypassed `h2`.
-pub(super) struct Tap<B: Buf>(Outlet<B>);
 
 struct Shared<B> {
     framer: Framer<B>,
@@ -78,14 +82,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
         (Self { socket, shared, h2, unwritten, is_flushed: true }, pipe)
     }
 
-    pub(super) fn outlet(&self, stream: u32) -> Outlet<B> {
-        Outlet { shared: self.shared.clone(), stream }
-    }
-
-    /// See [`Framer::tap`].
-    pub(super) fn tap(&self, stream: u32) -> Tap<B> {
-        self.shared.lock().framer.tap(stream);
-        Tap(self.outlet(stream))
+    /// See [`Framer::make_hot`].
+    pub(super) fn make_hot(&self, stream: u32) -> Option<Outlet<B>> {
+        let is_hot = self.shared.lock().framer.make_hot(stream);
+        is_hot.then(|| Outlet(HotStream { shared: self.shared.clone(), stream }))
     }
 
     /// Runs a future of `h2`'s, and reads and writes the socket meanwhile.
@@ -134,7 +134,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
         }
     }
 
-    /// Ready once `h2` can go on with what it was waiting to write.
+    /// Ready once `h2` can go on with what it was waiting for.
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         for _ in 0..WRITES_MAX {
             let mut shared = self.shared.lock();
@@ -145,7 +145,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
             if self.unwritten.is_empty() {
                 shared.framer.swap_output(&mut self.unwritten);
             }
-            if shared.framer.has_room_for_h2() {
+            shared.framer.pay_refunds()?;
+            let has_refunds = shared.wants_input && !shared.framer.to_h2.output.is_empty();
+            shared.wants_input &= !has_refunds;
+            if shared.framer.has_room_for_h2() || has_refunds {
                 return Poll::Ready(Ok(()));
             }
             let is_closing = shared.shutdown == Shutdown::Asked;
@@ -206,8 +209,8 @@ impl<B: Buf> AsyncWrite for Pipe<B> {
         let shared = &mut *self.0.lock();
         shared.check()?;
         match shared.framer.send_for_h2(frames)? {
-            true => Poll::Ready(Ok(frames.len())),
-            false => Poll::Pending,
+            0 => Poll::Pending,
+            bytes => Poll::Ready(Ok(bytes)),
         }
     }
 
@@ -228,24 +231,47 @@ impl<B: Buf> AsyncWrite for Pipe<B> {
 }
 
 impl<B: Buf> Outlet<B> {
-    /// Waits until all that was sent has been framed. `None` if the stream has been reset.
-    pub(super) async fn flush(&self) -> Option<()> {
-        poll_fn(|context| self.shared.lock().framer.poll_sent(self.stream, context.waker())).await
+    /// See [`Framer::tap`].
+    pub(super) fn tap(&self) -> Tap<B> {
+        let HotStream { shared, stream } = &self.0;
+        shared.lock().framer.tap(*stream);
+        Tap(HotStream { shared: shared.clone(), stream: *stream })
     }
 
-    /// Waits likewise for what came before `bytes`, but not for them.
-    pub(super) async fn send(&self, bytes: B) -> Option<()> {
-        self.flush().await?;
-        self.change(|framer| framer.send(self.stream, bytes));
-        Some(())
+    /// Waits until `bytes` have been framed. `send_filler` must send what it is given on this stream, through `h2`.
+    /// `None` if the stream has been reset.
+    pub(super) async fn send(
+        &self,
+        bytes: B,
+        mut send_filler: impl FnMut(Bytes) -> Option<()>,
+    ) -> Option<()> {
+        let HotStream { shared, stream } = &self.0;
+        self.0.change(|framer| framer.send(*stream, bytes));
+        loop {
+            match poll_fn(|context| shared.lock().framer.poll_sent(*stream, context.waker())).await
+            {
+                Step::GoOn => return Some(()),
+                Step::DrawCredit(bytes) => send_filler(Bytes::from_static(&FILLER[..bytes]))?,
+                Step::Stop => return None,
+            }
+        }
     }
+}
 
-    /// Wakes the connection's task if the change leaves anything to write.
+impl<B: Buf> Drop for Outlet<B> {
+    fn drop(&mut self) {
+        self.0.change(|framer| framer.finish(self.0.stream));
+    }
+}
+
+impl<B: Buf> HotStream<B> {
+    /// Wakes the connection's task if the change leaves it anything to do.
     fn change<T>(&self, change: impl FnOnce(&mut Framer<B>) -> T) -> T {
         let mut shared = self.shared.lock();
         let result = change(&mut shared.framer);
-        let has_output = shared.framer.fill_output();
-        let task = shared.task.take_if(|_| has_output);
+        shared.framer.fill_output();
+        let has_news = shared.framer.has_news();
+        let task = shared.task.take_if(|_| has_news);
         drop(shared);
         task.into_iter().for_each(Waker::wake);
         result

@@ -34,6 +34,9 @@ const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Keep-alives leave up to this early, so that those of many streams share one wake-up of the thread. A busy
 /// stream also sets its timer only so often.
 const KEEP_ALIVE_GRID_MS: u64 = 8;
+/// So much of a session's memory is part of what every call is charged. A lease that changed with each message would
+/// have all lanes write to the same counter.
+const UNLEASED_BYTES: usize = 2 << 10;
 
 impl Service {
     /// Settles one batch. The transport holds a [place](Self::reserve_batch) for it.
@@ -394,7 +397,8 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     }
 
     fn resize_lease(&mut self) {
-        self.lease.iter_mut().for_each(|lease| lease.resize(self.session.bytes()));
+        let bytes = self.session.bytes().saturating_sub(UNLEASED_BYTES);
+        self.lease.iter_mut().for_each(|lease| lease.resize(bytes));
     }
 
     /// Adds `first` to the next response, and whatever else has finished by now and fits.

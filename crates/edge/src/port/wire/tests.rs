@@ -51,7 +51,7 @@ fn seeds(default: u64) -> impl Iterator<Item = (u64, StdRng)> {
 
 fn builder() -> h2::server::Builder {
     let mut builder = h2::server::Builder::new();
-    builder.initial_window_size(STREAM_WINDOW_BYTES);
+    builder.header_table_size(0).initial_window_size(STREAM_WINDOW_BYTES);
     builder.initial_connection_window_size(MEMBER_WINDOW_BYTES);
     builder
 }
@@ -63,16 +63,16 @@ fn meter() -> Arc<Meter> {
     Meter::open(&Budgets::new(capacity, Slots::new(1, 1), cpu), Usage::default(), handle)
 }
 
-/// It taps two of three streams.
+/// A stream is hot if there is room, but for every fifth.
 async fn serve_framed(socket: DuplexStream, handler: Handler, seen: Seen) -> Result<(), h2::Error> {
     let (mut wire, pipe) = Wire::<_, Bytes>::new(socket);
     let (mut session, mut calls) = (wire.drive(builder().handshake(pipe)).await?, JoinSet::new());
     while let Some(accepted) = wire.drive(session.accept()).await {
         let (request, responder) = accepted?;
         let id = responder.stream_id().as_u32();
-        let (tap, outlet) = ((id % 3 != 0).then(|| wire.tap(id)), wire.outlet(id));
-        let input = (request.into_body(), tap);
-        calls.spawn(handle(input, responder, Some(outlet), handler, seen.clone()));
+        let outlet = (id % 5 != 0).then(|| wire.make_hot(id)).flatten();
+        let input = (request.into_body(), outlet.as_ref().map(Outlet::tap));
+        calls.spawn(handle(input, responder, outlet, handler, seen.clone()));
     }
     Ok(())
 }
@@ -101,11 +101,15 @@ async fn handle(
         while handler != Handler::NeverReads {
             match body.frame().await.map(|frame| frame.map(|frame| frame.into_data().unwrap())) {
                 Some(Ok(bytes)) if handler == Handler::Echoes => {
-                    outlet.as_ref()?.send(bytes).await?
+                    let mut through_h2 = |bytes| response.send_data(bytes, false).ok();
+                    match &outlet {
+                        Some(outlet) => outlet.send(bytes, through_h2).await?,
+                        None => through_h2(bytes)?,
+                    }
                 }
                 Some(Ok(bytes)) => seen.lock().entry(id).or_default().0.extend(bytes),
                 None if handler == Handler::Echoes => {
-                    outlet?.flush().await?;
+                    drop(outlet);
                     return response.send_data(Bytes::new(), true).ok();
                 }
                 end => {
@@ -172,7 +176,6 @@ async fn a_caller_that_checks_its_windows_gets_back_all_that_it_sent() {
             loop {
                 let ended = timeout(Duration::from_millis(7), &mut connection).await;
                 assert!(ended.is_err(), "seed {seed}: {ended:?}");
-                // As a caller, `h2` itself stalls once a window that has shrunk is in debt.
                 let Some(&window) = later_windows.last().filter(|_| seed % 2 == 1) else {
                     continue;
                 };
@@ -181,12 +184,19 @@ async fn a_caller_that_checks_its_windows_gets_back_all_that_it_sent() {
                 }
             }
         };
+        // One after another, so that any window that is lost with a stream adds up.
+        let rounds = if seed % 8 == 1 { 60 } else { 1 };
         let count = random.random_range(1..7);
-        let calls =
-            (0..count).map(|_| echo(client.clone(), bytes_max, StdRng::from_rng(&mut random)));
+        let calls = async {
+            for _ in 0..rounds {
+                let call =
+                    |_| echo(client.clone(), bytes_max / rounds, StdRng::from_rng(&mut random));
+                join_all((0..count).map(call)).await;
+            }
+        };
         tokio::select! {
             biased;
-            ended = timeout(STALL, join_all(calls)) => assert!(ended.is_ok(), "seed {seed} stalls"),
+            ended = timeout(STALL, calls) => assert!(ended.is_ok(), "seed {seed} stalls"),
             () = keep_connection => {}
         }
         server.abort();
