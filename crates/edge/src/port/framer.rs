@@ -27,7 +27,9 @@ pub(super) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 pub(super) const MEMBER_WINDOW_BYTES: u32 = 4 << 20;
 /// Nothing more is framed while this much is unwritten. It fills one TLS record.
 const OUTPUT_BYTES_MAX: usize = 16 << 10;
-/// A buffer that has grown beyond this is freed once it is empty.
+/// `h2` may add this much, however full the hot streams have made it.
+const H2_SHARE_BYTES_MIN: usize = OUTPUT_BYTES_MAX / 2;
+/// A buffer that has grown beyond this is charged, and is cut back once it is empty.
 const IDLE_BUFFER_BYTES_MAX: usize = 2 << 10;
 /// Window is returned in lumps of at least this size.
 const RETURNED_BYTES_MIN: usize = 32 << 10;
@@ -38,6 +40,8 @@ const CREDIT_BYTES_MIN: usize = 4 << 10;
 pub(super) const CREDIT_BYTES_MAX: usize = 64 << 10;
 /// For the same reason, further streams of a connection go through `h2`.
 const HOT_STREAMS_MAX: usize = 2;
+/// A stream is made hot as soon as `h2` has read its headers, so only the newest need be remembered.
+const CANDIDATES_MAX: usize = 32;
 
 /// `B` is a part of a response's body.
 pub(super) struct Framer<B> {
@@ -47,8 +51,8 @@ pub(super) struct Framer<B> {
     passing_bytes: usize,
     /// The start of a frame that is needed whole, or of a frame's head.
     partial: Vec<u8>,
-    /// Those on which the replica may still send, each with whether its input has ended.
-    open: BTreeMap<u32, bool>,
+    /// The newest streams that could yet be made hot, each with whether its input has ended.
+    candidates: BTreeMap<u32, bool>,
     newest_stream: u32,
     /// They take turns at the output.
     hot: Vec<Hot<B>>,
@@ -66,6 +70,7 @@ pub(super) struct Framer<B> {
 
 struct Hot<B> {
     id: u32,
+    has_input_ended: bool,
     /// What it may send.
     credit: usize,
     /// The filler that `h2` has been given, and has not written.
@@ -132,7 +137,7 @@ impl<B: Buf> Framer<B> {
             to_h2: hpack::Frames::new(),
             passing_bytes: frame::PREFACE_BYTES,
             partial: Vec::new(),
-            open: BTreeMap::new(),
+            candidates: BTreeMap::new(),
             newest_stream: 0,
             hot: Vec::new(),
             receive_window: ReceiveWindow::default(),
@@ -194,7 +199,10 @@ impl<B: Buf> Framer<B> {
             frame::DATA if self.receive_data(head, payload)? => return Ok(()),
             frame::HEADERS if head.stream > self.newest_stream => {
                 self.newest_stream = head.stream;
-                self.open.insert(head.stream, false);
+                self.candidates.insert(head.stream, false);
+                if self.candidates.len() > CANDIDATES_MAX {
+                    self.candidates.pop_first();
+                }
             }
             frame::RST_STREAM => self.close(head.stream),
             _ => {}
@@ -205,14 +213,16 @@ impl<B: Buf> Framer<B> {
 
     fn note_end_of_input(&mut self, head: Head) {
         if head.ends_stream() {
-            self.open.entry(head.stream).and_modify(|has_input_ended| *has_input_ended = true);
+            self.candidates
+                .entry(head.stream)
+                .and_modify(|has_input_ended| *has_input_ended = true);
+            self.hot(head.stream).into_iter().for_each(|hot| hot.has_input_ended = true);
         }
     }
 
     /// Says whether it has taken the frame.
     fn receive_data(&mut self, head: Head, payload: &[u8]) -> io::Result<bool> {
-        let takes_input = self.open.get(&head.stream) == Some(&false);
-        let hot = self.hot.iter_mut().find(|hot| hot.id == head.stream && takes_input);
+        let hot = self.hot.iter_mut().find(|hot| hot.id == head.stream && !hot.has_input_ended);
         let tap = hot.and_then(|hot| hot.tap.as_mut()).filter(|tap| tap.is_active);
         let data = frame::unpadded(head, payload).filter(|data| !data.is_empty());
         let (Some(tap), Some(data)) = (tap, data) else { return Ok(false) };
@@ -232,12 +242,23 @@ impl<B: Buf> Framer<B> {
 
     /// Makes the stream hot if there is room for it, and says whether it did. The connection must be a member's.
     pub(super) fn make_hot(&mut self, id: u32) -> bool {
-        let has_room = self.hot.len() < HOT_STREAMS_MAX && self.open.contains_key(&id);
-        if has_room {
-            let (credit, filler, refund, is_finished, unsent, writer, tap) = Default::default();
-            self.hot.push(Hot { id, credit, filler, refund, is_finished, unsent, writer, tap });
-        }
-        has_room
+        let has_room = self.hot.len() < HOT_STREAMS_MAX;
+        let Some(has_input_ended) = self.candidates.remove(&id).filter(|_| has_room) else {
+            return false;
+        };
+        let (credit, filler, refund, is_finished, unsent, writer, tap) = Default::default();
+        self.hot.push(Hot {
+            id,
+            has_input_ended,
+            credit,
+            filler,
+            refund,
+            is_finished,
+            unsent,
+            writer,
+            tap,
+        });
+        true
     }
 
     /// Soon the hot stream's DATA no longer goes to `h2`, and must be [taken](Self::take_input) here. The request must
@@ -279,7 +300,7 @@ impl<B: Buf> Framer<B> {
 
     fn close(&mut self, id: u32) {
         self.untap(id);
-        self.open.remove(&id);
+        self.candidates.remove(&id);
         for hot in self.hot.extract_if(.., |hot| hot.id == id) {
             self.refund += hot.credit;
             hot.writer.into_iter().for_each(Waker::wake);
@@ -315,9 +336,9 @@ impl<B: Buf> Framer<B> {
         if self.output.len() < OUTPUT_BYTES_MAX {
             // Each gets a part of the output, however much the other has to send.
             self.fill_output();
-            let full = self.output.len() + OUTPUT_BYTES_MAX;
+            let full = OUTPUT_BYTES_MAX.max(self.output.len() + H2_SHARE_BYTES_MIN);
             while !rest.is_empty() && self.output.len() < full {
-                self.take_from_h2(&mut rest)?;
+                self.take_from_h2(&mut rest, full - self.output.len())?;
             }
         }
         self.is_h2_waiting = !rest.is_empty();
@@ -325,7 +346,7 @@ impl<B: Buf> Framer<B> {
     }
 
     /// Takes a frame's head, or a part of its payload.
-    fn take_from_h2(&mut self, rest: &mut &[u8]) -> io::Result<()> {
+    fn take_from_h2(&mut self, rest: &mut &[u8], room: usize) -> io::Result<()> {
         let (left, filler_of) = self.h2_rest;
         if left == 0 {
             let head = Head::parse(rest).ok_or_else(|| io::Error::other("`h2` has cut a head"))?;
@@ -340,7 +361,7 @@ impl<B: Buf> Framer<B> {
             rest.advance(frame::HEAD_BYTES);
             return Ok(());
         }
-        let bytes = left.min(rest.len()).min(OUTPUT_BYTES_MAX);
+        let bytes = left.min(rest.len()).min(room);
         match filler_of.map(|id| self.hot(id)) {
             None => self.output.extend_from_slice(&rest[..bytes]),
             Some(None) => self.refund += bytes,
@@ -436,6 +457,11 @@ impl<B: Buf> Framer<B> {
                 .into_iter()
                 .for_each(|it| it.shrink_to(IDLE_BUFFER_BYTES_MAX));
         }
+    }
+
+    /// The memory to charge for its output, and for the buffer that was last [swapped](Self::swap_output) out.
+    pub(super) fn charged_bytes(&self, swapped: &Vec<u8>) -> usize {
+        (self.output.capacity() + swapped.capacity()).saturating_sub(2 * IDLE_BUFFER_BYTES_MAX)
     }
 
     /// Whether `h2` waits for room, and there is some. It must then be polled.

@@ -64,7 +64,7 @@ pub(super) async fn serve(
     connection: &Arc<Connection>,
     socket: Socket,
 ) -> Result<(), &'static str> {
-    let (mut wire, pipe) = Wire::new(socket);
+    let (mut wire, pipe) = Wire::new(socket, connection.meter.lease(0));
     let handshake = server::Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
         .max_concurrent_reset_streams(RESET_STREAMS_MAX)
@@ -132,6 +132,7 @@ async fn accept(
             if !std::mem::replace(&mut is_members, true) {
                 session.set_target_window_size(MEMBER_WINDOW_BYTES);
                 tables = connection.meter.lease(tables.bytes());
+                wire.lease = connection.meter.lease(wire.lease.bytes());
             }
         } else if calls.len() >= STRANGERS_STREAMS_MAX {
             connection.meter.refused("too_many_calls");

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::poll_fn;
-use kestrel_net::gate::Gate;
+use kestrel_net::{budget::Lease, gate::Gate};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -33,6 +33,8 @@ pub(super) struct Wire<S, B> {
     /// What is being written. It is out of the lock, so that no call waits for a system call.
     unwritten: Vec<u8>,
     is_flushed: bool,
+    /// For the output that a full socket leaves here.
+    pub(super) lease: Lease,
 }
 
 /// What `h2` has in place of the socket. The wire polls `h2` again when it can go on, so this keeps no waker.
@@ -68,7 +70,7 @@ enum Shutdown {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
-    pub(super) fn new(socket: S) -> (Self, Pipe<B>) {
+    pub(super) fn new(socket: S, lease: Lease) -> (Self, Pipe<B>) {
         let shared = Arc::new(Mutex::new(Shared {
             framer: Framer::new(),
             task: None,
@@ -79,7 +81,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
         }));
         let pipe = Pipe(shared.clone());
         let (h2, unwritten) = Default::default();
-        (Self { socket, shared, h2, unwritten, is_flushed: true }, pipe)
+        (Self { socket, shared, h2, unwritten, is_flushed: true, lease }, pipe)
     }
 
     /// See [`Framer::make_hot`].
@@ -152,11 +154,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
                 return Poll::Ready(Ok(()));
             }
             let is_closing = shared.shutdown == Shutdown::Asked;
+            let charged_bytes = shared.framer.charged_bytes(&self.unwritten);
             drop(shared);
             let socket = Pin::new(&mut self.socket);
             if !self.unwritten.is_empty() {
                 self.is_flushed = false;
-                match ready!(socket.poll_write(context, &self.unwritten))? {
+                let written = socket.poll_write(context, &self.unwritten)?;
+                if written.is_pending() {
+                    self.lease.resize(charged_bytes);
+                }
+                match ready!(written) {
                     0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                     written => _ = self.unwritten.drain(..written),
                 }
@@ -165,6 +172,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
                 self.shared.lock().shutdown = Shutdown::Done;
                 return Poll::Ready(Ok(()));
             } else {
+                self.lease.resize(0);
                 if !self.is_flushed {
                     ready!(socket.poll_flush(context))?;
                     self.is_flushed = true;

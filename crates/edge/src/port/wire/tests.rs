@@ -65,7 +65,7 @@ fn meter() -> Arc<Meter> {
 
 /// A stream is hot if there is room, but for every fifth.
 async fn serve_framed(socket: DuplexStream, handler: Handler, seen: Seen) -> Result<(), h2::Error> {
-    let (mut wire, pipe) = Wire::<_, Bytes>::new(socket);
+    let (mut wire, pipe) = Wire::<_, Bytes>::new(socket, meter().lease(0));
     let (mut session, mut calls) = (wire.drive(builder().handshake(pipe)).await?, JoinSet::new());
     while let Some(accepted) = wire.drive(session.accept()).await {
         let (request, responder) = accepted?;
