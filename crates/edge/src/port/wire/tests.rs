@@ -98,7 +98,10 @@ async fn handle(
     let (mut body, pump) = inbound::split(stream, tap, meter().lease(0));
     let mut work = pin!(async {
         let mut response = responder.send_response(Response::new(()), false).ok()?;
-        while handler != Handler::NeverReads {
+        if handler == Handler::NeverReads {
+            return std::future::pending().await;
+        }
+        loop {
             match body.frame().await.map(|frame| frame.map(|frame| frame.into_data().unwrap())) {
                 Some(Ok(bytes)) if handler == Handler::Echoes => {
                     let mut through_h2 = |bytes| response.send_data(bytes, false).ok();
