@@ -37,7 +37,8 @@ On the draft, 8 of 600 `restored-memory` seeds and 1 of 600 `epochs` seeds faile
 - **A leader that had lost 3 to 17 ms cut rivals of its forgotten blocks** (40, 167, 196, 424, and `epochs` 562), and stopped as diverged when their certificate came. No peer had a heartbeat to show it. That is a stop, and no payment was lost.
   It could fetch the certified blocks first, as a leader that has restarted does, and then restart by itself. That was not built.
 
-After these fixes 1 of 500 `restored-memory` seeds fails, in that last way, and none of 360 `epochs` or 120 `fast-clock` seeds.
+After these fixes 3 of 1,000 `restored-memory` seeds fail, and none of 360 `epochs` or 600 `fast-clock` seeds. Seed 247 fails in that last way. In 566 and 899 a restored leader cuts a block with its old date,
+in a term that has ended, and at a height that is already final. That block can never be final, but the oracle judges a date when the block is executed. The oracle was left as it is.
 
 Reading the code found one more: a peer replaced its reading when a restored machine came back in an earlier series of its clock. Readings of one boot's series are now compared.
 
