@@ -1,8 +1,14 @@
 //! A member's requests and incoming payments as they become final, with no gap and no repeat.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
-use kestrel_api::{Cursor, Invalid, pb};
+use kestrel_api::{
+    Cursor, Invalid, Problem,
+    pb::{self, ProblemCode},
+};
 use kestrel_types::{
     AccountId, Amount, ClientId, Details, Effect, Height, LedgerEvent, MemberId, Outcome,
     PaymentId, Place, ReplicaId, Request, ReturnOf, Timestamp,
@@ -133,23 +139,33 @@ impl Client {
     }
 
     /// One page of the requests that the member sent under a client `number`, from `cursor` through the block `last`,
-    /// and where the next page starts. It waits for no news.
+    /// and where the next page starts. It waits for no news. `None` means that the replicas still lacked one of those
+    /// blocks at the deadline.
     pub async fn sent_under(
         &self,
         number: u64,
         cursor: Cursor,
         last: Height,
-    ) -> Result<(Vec<FeedEntry>, Cursor), Error> {
+    ) -> Result<Option<(Vec<FeedEntry>, Cursor)>, Error> {
         let request = pb::FeedRequest {
             cursor: Some(cursor.into()),
             to_height: Some(last.0),
             only_client: Some(number),
             ..Default::default()
         };
-        let page = self.call(request, |to, it| async { ledger(to).read_feed(it).await }).await?;
+        let is_missing = AtomicBool::new(false);
+        let note = |status: &Status| {
+            let code = Problem::from_status(status).map(|it| it.code);
+            is_missing.store(code == Some(ProblemCode::HistoryMissing), Ordering::Relaxed);
+        };
+        let read = |to, it| async { ledger(to).read_feed(it).await.inspect_err(note) };
+        let page = match self.call(request, read).await {
+            Err(Error::Unknown(_)) if is_missing.load(Ordering::Relaxed) => return Ok(None),
+            page => page?,
+        };
         let (FeedPage { mut entries, .. }, next) = decode(page)?;
         entries.retain(|it| it.sent.as_ref().is_some_and(|it| it.client == number));
-        Ok((entries, next))
+        Ok(Some((entries, next)))
     }
 
     /// Only a replica can make a cursor that names its timeline.

@@ -43,6 +43,8 @@ pub(super) enum Link {
     Name,
     /// It is like a row, under another id.
     Likeness,
+    /// It may be in a block since the file's making that no replica holds.
+    Unreadable,
 }
 
 /// What a row keeps when it gets another id.
@@ -194,9 +196,13 @@ impl Run<'_> {
             while cursor.height < end
                 && !(is_older && pages == SPAN_PAGES_MAX && start.next() < end)
             {
-                let entries;
-                (entries, cursor) =
-                    Box::pin(self.client.sent_under(0, cursor, end.previous())).await?;
+                let Some((entries, next)) =
+                    Box::pin(self.client.sent_under(0, cursor, end.previous())).await?
+                else {
+                    // Waiting for the lost block has used up the time for reading further.
+                    return Ok(further.is_none().then_some(Link::Unreadable));
+                };
+                cursor = next;
                 if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
                     return Ok(Some(link));
                 }
