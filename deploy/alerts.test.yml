@@ -179,6 +179,21 @@ tests:
           - exp_labels: { job: kestrel, severity: page, gateway: "4" }
             exp_annotations: { summary: "Replica 4 is the gateway of a forged batch." }
 
+  - name: a member is silent from 10m, and a replica that does not serve has missed its answers
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_silent_members{job="kestrel", instance="a"}', values: 0x40 1x40 }
+      - { series: 'kestrel_serving{job="kestrel", instance="a"}', values: 1x80 }
+      - { series: 'kestrel_silent_members{job="kestrel", instance="b"}', values: 1x80 }
+      - { series: 'kestrel_serving{job="kestrel", instance="b"}', values: 0x80 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KestrelMemberSilent }
+      - eval_time: 12m
+        alertname: KestrelMemberSilent
+        exp_alerts:
+          - exp_labels: { job: kestrel, severity: page }
+            exp_annotations: { summary: "A member answers no offers, which lock their payers' money." }
+
   - name: a replica refuses one mistimed block at 10m
     interval: 15s
     input_series:

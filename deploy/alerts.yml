@@ -178,6 +178,13 @@ groups:
         annotations:
           summary: "Replica {{ $labels.gateway }} is the gateway of a forged batch."
 
+      - alert: KestrelMemberSilent
+        expr: max by (job) (kestrel_silent_members and on (instance) kestrel_serving == 1) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A member answers no offers, which lock their payers' money."
+
       - alert: KestrelMistimedBlock
         expr: kestrel_events_total{event="mistimed_block"} > 0 unless kestrel_events_total{event="mistimed_block"} == kestrel_events_total{event="mistimed_block"} offset 1h
         labels: { severity: page }

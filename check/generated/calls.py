@@ -111,7 +111,7 @@ def prepare(live: Live) -> list[Call]:
         *(Call(feed, start, member) for feed in ("Feed", "ReadFeed") for member in (0, 1, 2)),
         *(Call(name, account) for name in ("GetAccount", "GetBalanceProof", "GetStatement", "GetStatementCsv")),
         Call("GetStatement", account | {"limit": 1, "reference": PAYMENT.reference}),
-        *map(Call, ("GetMember", "ListAccounts", "ListHolds", "ListOffers", "GetDayStatement")),
+        *map(Call, ("GetMember", "ListDirectory", "ListAccounts", "ListHolds", "ListOffers", "GetDayStatement")),
         Call("GetHold", {"id": "1"}),
         Call("GetClient", {"client": "1", "even_if_retired": True}),
         Call("FindPayments", {"payment_id": str(payment_id_of("yes"))}),

@@ -7,8 +7,8 @@ use kestrel_types::{
     AccountId, Admin, Amount, BATCH_DETAILS_BYTES_MAX, BATCH_REQUESTS_MAX, BusinessDate, Confirm,
     Currency, Details, DetailsTooLong, Height, Hold, HoldId, Identified, InvalidDate,
     InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId,
-    REPLICAS_MAX, Reason, ReplicaId, Request, Return, ReturnOf, RulesVersion, Seq, TEXT_BYTES_MAX,
-    Timestamp, Transfer, Withdrawal,
+    PresenceChange, REPLICAS_MAX, Reason, ReplicaId, Request, Return, ReturnOf, RulesVersion, Seq,
+    TEXT_BYTES_MAX, Timestamp, Transfer, Withdrawal,
 };
 use prost::bytes::Bytes;
 
@@ -338,6 +338,13 @@ impl From<&Admin> for pb::Admin {
                 settlement: Some(settlement.into()),
                 account: account.0,
             }),
+            Admin::SetBic { member: MemberId(member), bic } => {
+                Command::SetBic(pb::SetBic { member, bic: bic.map(|it| it.to_string()) })
+            }
+            Admin::SetPresence { member: MemberId(member), change } => {
+                let PresenceChange { signed_off, offers_only } = change;
+                Command::SetPresence(pb::SetPresence { member, signed_off, offers_only })
+            }
             Admin::SetOfferLimit { member: MemberId(member), offers_max } => {
                 Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max })
             }
@@ -435,6 +442,15 @@ impl TryFrom<pb::Admin> for Admin {
             },
             Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max }) => {
                 Self::SetOfferLimit { member: MemberId(member), offers_max }
+            }
+            Command::SetBic(it) => {
+                Self::SetBic { member: MemberId(it.member), bic: crate::directory::bic(it.bic)? }
+            }
+            Command::SetPresence(pb::SetPresence { member, signed_off, offers_only }) => {
+                Self::SetPresence {
+                    member: MemberId(member),
+                    change: PresenceChange { signed_off, offers_only },
+                }
             }
             Command::SetDebitCap(set) => Self::SetDebitCap {
                 member: MemberId(set.member),

@@ -224,6 +224,7 @@ impl Feed {
             cursor: Some(self.cursor.into()),
             only_events: self.only_events.then_some(true),
             takes_event_columns: Some(true),
+            takes_directory_commands: Some(true),
             ..Default::default()
         };
         let grace = self.client.0.grace.begin::<pb::FeedRequest>();

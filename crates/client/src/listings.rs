@@ -2,7 +2,9 @@
 
 use futures_util::{Stream, stream};
 use kestrel_api::{Invalid, pb};
-use kestrel_types::{Account, Height, HoldId, MemberId, OpenOffer, Reference, Timestamp, Transfer};
+use kestrel_types::{
+    Account, DirectoryEntry, Height, HoldId, MemberId, OpenOffer, Reference, Timestamp, Transfer,
+};
 
 use crate::{
     Client, Error, Freshness, OpenHold, Position,
@@ -45,6 +47,23 @@ impl Client {
                 .read(freshness, request, |to, it| async { operator(to).list_members(it).await })
                 .await?;
             let items = page.members.into_iter().map(listed_member).collect::<Result<_, _>>()?;
+            Ok((Page { items, height: self.finish_read(read, page.height) }, page.next))
+        })
+    }
+
+    /// Every member in the order of admission, as any other sees it.
+    pub fn directory(
+        &self,
+        freshness: Freshness,
+    ) -> impl Stream<Item = Result<Page<DirectoryEntry>, Error>> {
+        pages(freshness, move |cursor, freshness| async move {
+            let request =
+                |token| pb::ListDirectoryRequest { cursor: cursor.clone(), limit: None, token };
+            let (read, page) = self
+                .read(freshness, request, |to, it| async { ledger(to).list_directory(it).await })
+                .await?;
+            let items =
+                page.members.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?;
             Ok((Page { items, height: self.finish_read(read, page.height) }, page.next))
         })
     }

@@ -4,14 +4,15 @@
 use std::collections::BTreeMap;
 
 use kestrel_types::{
-    Account, AccountId, Amount, Balance, DayStatement, Elapsed, HoldId, MemberId, OpenOffer,
-    PaymentId,
+    Account, AccountId, Amount, Balance, DayStatement, DirectoryEntry, Elapsed, HoldId, MemberId,
+    OpenOffer, PaymentId,
 };
 
 use crate::{
     FinalState, OpenHold, Position,
     offer_table::OfferRow,
     position_tables::{BookRow, PositionRow},
+    rows::MemberRow,
     state::State,
     storage::{AnyTable, Slot},
 };
@@ -35,16 +36,36 @@ impl FinalState<'_> {
         &self,
         after: Option<MemberId>,
     ) -> Option<impl Iterator<Item = ListedMember>> {
-        let members = &self.state.members;
-        let is_final = |slot: &Slot| (*slot as usize) < members.final_len();
-        let first =
-            after.map_or(Some(0), |id| Some(self.state.member(id).filter(is_final)? + 1))?;
-        Some((first..).map_while(|slot| members.final_row(slot)).map(|row| ListedMember {
+        Some(self.member_rows_after(after)?.map(|row| ListedMember {
             id: row.id,
             name: row.name.as_ref().into(),
             suspended: row.limits.suspended,
             positions: self.positions(row.id),
         }))
+    }
+
+    /// Likewise, as other members see them.
+    pub fn directory_after(
+        &self,
+        after: Option<MemberId>,
+    ) -> Option<impl Iterator<Item = DirectoryEntry>> {
+        Some(self.member_rows_after(after)?.map(|row| DirectoryEntry {
+            member: row.id,
+            name: row.name.as_ref().into(),
+            bic: row.bic,
+            presence: row.presence,
+        }))
+    }
+
+    fn member_rows_after(
+        &self,
+        after: Option<MemberId>,
+    ) -> Option<impl Iterator<Item = &MemberRow>> {
+        let members = &self.state.members;
+        let is_final = |slot: &Slot| (*slot as usize) < members.final_len();
+        let first =
+            after.map_or(Some(0), |id| Some(self.state.member(id).filter(is_final)? + 1))?;
+        Some((first..).map_while(|slot| members.final_row(slot)))
     }
 
     /// The member's accounts that were opened after this one, in that order. `None` if it has no such account.

@@ -76,6 +76,9 @@ impl Model {
             (Role::Read, _) => false,
             _ if resigns => true,
             (Role::Approver, _) => false,
+            _ if matches!(admin, Some(SetPresence { change, .. }) if change.offers_only.is_none()) => {
+                true
+            }
             (Role::Daily, 0) => is_routine || is_approved,
             (Role::Daily, _) => admin.is_none(),
             (Role::Full, 0) => approvals >= threshold || !admin.is_some_and(Admin::needs_approval),
@@ -96,6 +99,9 @@ impl Model {
             }
             (&Admin::RevokeKey { member, key }, Some(_)) if member == sender => {
                 self.revoke_key(member, key)
+            }
+            (&Admin::SetPresence { member, change }, _) if member == sender => {
+                self.set_presence(member, change)
             }
             _ => Err(NotOperator),
         }

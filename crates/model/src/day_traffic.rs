@@ -54,7 +54,11 @@ pub(crate) fn batch_of_models(height: Height, seed: u64, members: u64) -> Batch 
     numbered(height, 1 << 21, (0..REQUESTS).map(request))
 }
 
-fn numbered(height: Height, number: u64, commands: impl Iterator<Item = Admin>) -> Batch {
+pub(crate) fn numbered(
+    height: Height,
+    number: u64,
+    commands: impl Iterator<Item = Admin>,
+) -> Batch {
     let request = |(admin, seq): (Admin, _)| Request {
         seq: Seq(seq),
         operation: Operation::Admin(admin.into()),

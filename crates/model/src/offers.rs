@@ -39,7 +39,10 @@ impl Model {
         let limit = self.offer_limits.get(&payer).copied().unwrap_or(1_048_576);
         refuse_if([
             (own.len() >= limit as usize, TooManyOffers),
-            (!self.is_payable(transfer), UnknownPayee),
+            (
+                !self.is_payable(transfer) || self.presence_towards(transfer).signed_off,
+                UnknownPayee,
+            ),
         ])?;
         let offer = Offer {
             payer,

@@ -37,7 +37,7 @@ impl Model {
             Operation::Return(it) => self.return_payment(sender, it, self.original),
             Operation::Transfer(one) => {
                 self.may_pay(sender, one)?;
-                refuse_if([(!self.is_payable(one), UnknownPayee)]).map(|()| self.pay(one))
+                refuse_if([(!self.takes_transfer(one), UnknownPayee)]).map(|()| self.pay(one))
             }
             Operation::Linked(transfers) => {
                 refuse_if([(transfers.is_empty() || transfers.len() > 16, InvalidLink)])?;
@@ -46,7 +46,7 @@ impl Model {
                     trial.may_pay(sender, transfer)?;
                     trial.pay(transfer);
                 }
-                refuse_if([(!transfers.iter().all(|one| self.is_payable(one)), UnknownPayee)])?;
+                refuse_if([(!transfers.iter().all(|one| self.takes_transfer(one)), UnknownPayee)])?;
                 *self = trial;
                 Ok(())
             }
@@ -181,7 +181,7 @@ impl Model {
             (transfer.amount > hold.amount, ExceedsHold),
         ])?;
         self.own_accounts(member, transfer)?;
-        refuse_if([(!self.is_payable(transfer), UnknownPayee)])?;
+        refuse_if([(!self.takes_transfer(transfer), UnknownPayee)])?;
         self.end_hold(nth);
         self.pay(transfer);
         Ok(())
@@ -310,6 +310,8 @@ impl Model {
                 self.set_settlement_model(currency, model)?
             }
             Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
+            Admin::SetBic { member, bic } => self.set_bic(member, bic)?,
+            Admin::SetPresence { member, change } => self.set_presence(member, change)?,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
             Admin::SetOfferLimit { member, offers_max } => {
                 self.member(member)?;
@@ -392,7 +394,7 @@ impl Model {
         self.retired.get(&currency).copied().unwrap_or(0)
     }
 
-    fn member(&self, id: MemberId) -> Result<MemberLimits, Refusal> {
+    pub(crate) fn member(&self, id: MemberId) -> Result<MemberLimits, Refusal> {
         self.limits(id).ok_or(UnknownMember)
     }
 

@@ -197,7 +197,9 @@ impl Need {
             Admin::RevokeKey { member, key } if sender == (Identity { member, key }) => {
                 Self::Itself
             }
-            // The rules refuse whatever is not about the member's own keys.
+            // The program that answers offers must be able to sign off, and a thief of its key not to end screening.
+            Admin::SetPresence { change, .. } if change.offers_only.is_none() => Self::Daily,
+            // The rules refuse whatever is not about the member's own keys or presence.
             _ if !is_operator => Self::Full,
             Admin::OpenAccount { .. }
             | Admin::SetFrozen { .. }
@@ -226,6 +228,7 @@ impl Admin {
             | Self::SetFrozen { .. }
             | Self::SetBlocked { .. }
             | Self::SetOfferLimit { .. }
+            | Self::SetPresence { .. }
             | Self::CloseAccount { .. }
             | Self::SetDebitCap { .. }
             | Self::CloseDay { .. }

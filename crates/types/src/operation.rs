@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Annex, BusinessDate, ClientId, Credential, Currency, Detailed, Details,
+    AccountId, Amount, Annex, Bic, BusinessDate, ClientId, Credential, Currency, Detailed, Details,
     Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, PaymentId,
-    Policy, Reason, ReplicaId, Return, Roster, RulesVersion, Seq, Settlement, SettlementModel,
-    TimelineId, Timestamp,
+    Policy, PresenceChange, Reason, ReplicaId, Return, Roster, RulesVersion, Seq, Settlement,
+    SettlementModel, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -138,7 +138,7 @@ pub struct Withdrawal {
     pub reference: Box<str>,
 }
 
-/// What only the operator may do, save that a member may register and revoke its own keys.
+/// What only the operator may do, save that a member may register and revoke its own keys, and set its presence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Admin {
@@ -199,6 +199,10 @@ pub enum Admin {
     SetSettlementModel { currency: Currency, model: SettlementModel },
     /// Reduces that position in a net currency, and moves this account of the member's by as much.
     SettleNet { settlement: Settlement, account: AccountId },
+    /// Gives a member a BIC in the directory, or takes it away.
+    SetBic { member: MemberId, bic: Option<Bic> },
+    /// Changes which payments a member refuses. The member may send this for itself.
+    SetPresence { member: MemberId, change: PresenceChange },
 }
 
 impl Batch {
@@ -297,6 +301,7 @@ impl Admin {
             Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
             Self::SetSettlementModel { .. } | Self::SettleNet { .. } => RulesVersion::V4,
+            Self::SetBic { .. } | Self::SetPresence { .. } => RulesVersion::V4,
         }
     }
 }

@@ -110,7 +110,7 @@ refusals! {
     ZeroAmount "zero_amount" Some("AM12"), "The amount is zero.";
     SameAccount "same_account" Some("AG01"), "The payer and the payee are one account.";
     InvalidLimit "invalid_limit" None, "A rate or the weight is out of range, or the member is the operator.";
-    UnknownPayee "unknown_payee" Some("AC03"), "The receiving account does not exist, or is another member's and cannot take this payment.";
+    UnknownPayee "unknown_payee" Some("AC03"), "The receiving account does not exist, or is another member's and cannot take this payment. The directory shows whether that member has signed off, or takes only offers.";
     NotOwner "not_owner" Some("AG01"), "The paying account does not exist, or is another member's.";
     AccountClosed "account_closed" Some("AC04"), "An account is closed.";
     AccountFrozen "account_frozen" Some("AC06"), "An account is frozen, or blocked in this direction.";
@@ -171,6 +171,7 @@ refusals! {
     ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction. Or the currency has a settlement model, and this kind of settlement moves no balance.";
     WrongSettlementModel "wrong_settlement_model" None, "The currency's settlement model is not net.";
     PositionsUnsettled "positions_unsettled" None, "A position of the last close is not fully settled, or a member has withdrawn what it was paid today.";
+    BicTaken "bic_taken" None, "Another member has that BIC.";
 }
 
 impl fmt::Display for Outcome {

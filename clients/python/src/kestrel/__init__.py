@@ -20,6 +20,7 @@ from .days import (
     set_settlement_model,
     settle_net,
 )
+from .directory import DirectoryEntry, set_bic, set_presence
 from .errors import (
     Conflict,
     Forbidden,
@@ -101,6 +102,7 @@ __all__ = [
     "DayStatement",
     "DayTotals",
     "Decision",
+    "DirectoryEntry",
     "Entry",
     "Event",
     "Fact",
@@ -163,6 +165,8 @@ __all__ = [
     "close_day",
     "payment_id_of",
     "record_settlement",
+    "set_bic",
+    "set_presence",
     "set_settlement_model",
     "settle_net",
 ]

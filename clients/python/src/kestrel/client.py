@@ -743,7 +743,10 @@ class Feed:
             height=whole(self.cursor.height), index=whole(self.cursor.position)
         )
         request = ledger_pb2.FeedRequest(
-            cursor=cursor, only_events=self._only_events or None, takes_event_columns=True
+            cursor=cursor,
+            only_events=self._only_events or None,
+            takes_event_columns=True,
+            takes_directory_commands=True,
         )
         page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
         found = feed_page(page)

@@ -147,6 +147,14 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return bytes([131]) + _settlement(it)
         case "set_settlement_model" if 1 <= it.model <= 2:
             return bytes([132]) + currency_bytes(it.currency) + bytes([it.model])
+        case "set_bic" if it.HasField("bic"):
+            code = it.bic.encode() + b"XXX" * (len(it.bic) == 8)
+            return bytes([134]) + u64(it.member) + b"\x01" + sized(code, 11)
+        case "set_bic":
+            return bytes([134]) + u64(it.member) + b"\x00"
+        case "set_presence":
+            change = _optional(it, "signed_off") + _optional(it, "offers_only")
+            return bytes([135]) + u64(it.member) + change
         case "settle_net":
             return bytes([133]) + u64(it.account) + _settlement(it.settlement)
         case "issue" if it.reference:

@@ -8,6 +8,7 @@ from typing import Any
 
 from . import days, model
 from .days import DayStatement, TrialBalance
+from .directory import DirectoryEntry
 from .driver import M
 from .errors import KestrelError
 from .freshness import Freshness
@@ -51,6 +52,14 @@ class Reports(ABC):
         for page in self._pages(freshness, "Operator/ListMembers", request, reply):
             for it in page.members:
                 yield ListedMember(it.id, it.name, it.suspended, model.positions(it), page.height)
+
+    def directory(self, freshness: Freshness = "session") -> Iterator[DirectoryEntry]:
+        """Every member in the order of admission, as any other sees it."""
+        request, reply = listing_pb2.ListDirectoryRequest(), listing_pb2.ListDirectoryResponse
+        for page in self._pages(freshness, "Ledger/ListDirectory", request, reply):
+            for it in page.members:
+                bic = it.bic or None
+                yield DirectoryEntry(it.member, it.name, bic, it.signed_off, it.offers_only)
 
     def accounts(
         self, member: int | None = None, freshness: Freshness = "session"

@@ -174,6 +174,7 @@ fn bounds(field: &FieldDescriptor) -> Vec<(&'static str, Value)> {
     match (field.parent_message().name(), field.name()) {
         (_, "reference" | "name") => vec![("maxLength", TEXT_BYTES_MAX.into())],
         (_, "details") => vec![("maxLength", (2 * DETAILS_BYTES_MAX).into())],
+        (_, "bic") => vec![("pattern", "^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$".into())],
         (_, "currency") => vec![("pattern", "^[A-Z]{3}$".into())],
         (_, "payment_id") => vec![("format", "uuid".into())],
         (_, "hash") => vec![("pattern", "^[0-9a-f]{64}$".into())],

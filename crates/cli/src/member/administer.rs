@@ -137,6 +137,12 @@ enum MemberCommand {
     Show { member: MemberId },
     /// List all members with their positions.
     List,
+    /// List all members with their BICs, and the payments that they refuse. Any member may.
+    Directory,
+    /// Give a member a BIC in the directory, or with none take it away.
+    Bic { member: MemberId, bic: Option<kestrel_types::Bic> },
+    #[command(flatten)]
+    Presence(super::presence::Command),
     /// Add or revoke a member's keys.
     #[command(subcommand, alias = "key")]
     Keys(KeyCommand),
@@ -195,6 +201,9 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             return give_first_key(&session, &connection, admitted, member, out).await;
         }
         MemberCommand::List => return list::members(&session).await,
+        MemberCommand::Directory => return list::directory(&session).await,
+        MemberCommand::Bic { member, bic } => Admin::SetBic { member, bic },
+        MemberCommand::Presence(command) => command.into(),
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);
             let member = session.wait("the member", member).await?;

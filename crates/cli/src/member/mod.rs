@@ -28,6 +28,7 @@ mod order_file;
 mod pay;
 mod plain_words;
 mod policy;
+mod presence;
 mod proof;
 mod proposal;
 mod read;

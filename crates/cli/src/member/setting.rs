@@ -6,7 +6,8 @@ use std::pin::pin;
 use futures_util::TryStreamExt;
 use kestrel_client::{Client, Error, Freshness, Position};
 use kestrel_types::{
-    AccountStatus, Admin, Currency, MemberId, ORDER_CLIENTS, Operation, Request, Seq, codec,
+    AccountStatus, Admin, Currency, DirectoryEntry, MemberId, ORDER_CLIENTS, Operation, Request,
+    Seq, codec,
 };
 
 /// Of the client numbers that an order's commands hash to, so many are tried.
@@ -21,6 +22,8 @@ fn setting(operation: &Operation) -> Option<&Admin> {
             | Admin::SetPolicy { .. }
             | Admin::SetLimits { .. }
             | Admin::SetOfferLimit { .. }
+            | Admin::SetBic { .. }
+            | Admin::SetPresence { .. }
             | Admin::SetFrozen { .. }
             | Admin::SetBlocked { .. }
             | Admin::SetSettlementModel { .. }
@@ -77,6 +80,12 @@ pub(super) async fn has_changed(operator: &Client, order: &[Request]) -> Result<
             Admin::SetOfferLimit { member: id, offers_max } => {
                 member(id).await?.offers_max == offers_max
             }
+            Admin::SetBic { member, bic } => {
+                listed(operator, member).await?.is_some_and(|it| it.bic == bic)
+            }
+            Admin::SetPresence { member, change } => listed(operator, member)
+                .await?
+                .is_some_and(|it| it.presence.with(change) == it.presence),
             Admin::SetPolicy { policy } => member(MemberId::OPERATOR).await?.policy == policy,
             Admin::SetSettlementModel { currency, model } => any_position(operator, currency)
                 .await?
@@ -88,6 +97,11 @@ pub(super) async fn has_changed(operator: &Client, order: &[Request]) -> Result<
         }
     }
     Ok(false)
+}
+
+async fn listed(operator: &Client, member: MemberId) -> Result<Option<DirectoryEntry>, Error> {
+    let pages: Vec<_> = operator.directory(Freshness::Linearizable).try_collect().await?;
+    Ok(pages.into_iter().flat_map(|page| page.items).find(|it| it.member == member))
 }
 
 /// Only its positions show a currency's settlement model.

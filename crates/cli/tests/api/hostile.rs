@@ -59,7 +59,7 @@ async fn noise_in_any_grpc_call_stops_nothing() {
     let calls = "Ledger/Ping Ledger/Submit Ledger/SubmitBatch Ledger/SubmitTransfer \
         Ledger/GetAccount Ledger/GetMember Ledger/GetHold Ledger/GetRequest Ledger/GetClient \
         Ledger/GetHeader Ledger/GetReceipt Ledger/GetBalanceProof Ledger/GetStatement \
-        Ledger/ListAccounts Ledger/ListHolds Ledger/ListOffers Ledger/GetDayStatement \
+        Ledger/ListAccounts Ledger/ListHolds Ledger/ListOffers Ledger/ListDirectory Ledger/GetDayStatement \
         Operator/ListMembers Operator/GetTrialBalance \
         Ledger/Nothing Operator/ReadLog Operator/ListBalances Operator/GetStatus";
     for call in calls.split(' ').cycle().take(3400) {

@@ -3,6 +3,7 @@
 mod answers;
 mod commands;
 mod details;
+mod directory;
 mod endings;
 mod events;
 mod failover;

@@ -206,6 +206,7 @@ serve! {
         get_hold(GetHoldRequest) -> GetHoldResponse;
         list_accounts(ListAccountsRequest) -> ListAccountsResponse;
         list_holds(ListHoldsRequest) -> ListHoldsResponse;
+        list_directory(ListDirectoryRequest) -> ListDirectoryResponse;
         list_offers(ListOffersRequest) -> ListOffersResponse;
         get_day_statement(GetDayStatementRequest) -> GetDayStatementResponse;
         get_request(GetRequestRequest) -> GetRequestResponse;

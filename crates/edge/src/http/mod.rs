@@ -49,6 +49,7 @@ fn endpoints() -> Vec<Endpoint> {
         GET  "/v1/accounts/{account}/proof"         GetBalanceProof  get_balance_proof;
         GET  "/v1/accounts/{account}/statement"     GetStatement     get_statement;
         GET  "/v1/member"                           GetMember        get_member;
+        GET  "/v1/directory"                        ListDirectory    list_directory;
         GET  "/v1/holds/{id}"                       GetHold          get_hold;
         GET  "/v1/accounts"                         ListAccounts     list_accounts;
         GET  "/v1/holds"                            ListHolds        list_holds;

@@ -43,6 +43,7 @@ pub(crate) struct Feed {
     only_events: bool,
     only_client: Option<u64>,
     takes_columns: bool,
+    takes_directory_commands: bool,
     pass: Pass,
 }
 
@@ -81,6 +82,7 @@ impl Service {
             owes_cursor: from.is_none(),
             subscription: None,
             takes_columns: request.takes_event_columns(),
+            takes_directory_commands: request.takes_directory_commands(),
             only_events: request.only_events(),
             only_client: request.only_client,
             pass,
@@ -160,7 +162,13 @@ impl Feed {
         let Self { member, next: from, only_events, only_client, takes_columns, .. } = *self;
         let (service, reader) = (&self.service, self.key.identity.member);
         let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
+        let takes_directory_commands = self.takes_directory_commands;
         let convert = move |mut page: history::Feed| {
+            if !takes_directory_commands {
+                page.entries.retain(|it| {
+                    !it.sent.as_ref().is_some_and(|it| it.request.operation.changes_the_directory())
+                });
+            }
             if let Some(client) = only_client {
                 page.entries
                     .retain(|it| it.sent.as_ref().is_some_and(|it| it.client.number == client));

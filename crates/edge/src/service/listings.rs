@@ -84,6 +84,28 @@ impl Service {
         Ok(pb::ListMembersResponse { members: members.collect(), next, height })
     }
 
+    pub(crate) async fn list_directory(
+        &self,
+        key: &MemberKey,
+        request: pb::ListDirectoryRequest,
+    ) -> Result<pb::ListDirectoryResponse, Problem> {
+        let pb::ListDirectoryRequest { cursor, limit, token } = request;
+        let look = move |view: View<'_>| {
+            let after = cursor.as_deref().map(parse).transpose()?;
+            let members = view.state.directory_after(after).ok_or(UNKNOWN_CURSOR)?;
+            Ok((
+                Paging::new(limit, PAGE_ROWS).cut(members, |it| it.member.to_string()),
+                view.height().0,
+            ))
+        };
+        let ((members, next), height) = self.view(key, token, look).await?;
+        Ok(pb::ListDirectoryResponse {
+            members: members.iter().map(Into::into).collect(),
+            next,
+            height,
+        })
+    }
+
     pub(crate) async fn list_accounts(
         &self,
         key: &MemberKey,

@@ -43,7 +43,7 @@ cases! {
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
     V2: [CloseDay { .. }, RecordSettlement { .. }, SetOfferLimit { .. }, IssueWithReference { .. }, SetBlocked { .. }, SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
-    V4: [SetSettlementModel { .. }, SettleNet { .. }]
+    V4: [SetSettlementModel { .. }, SettleNet { .. }, SetBic { .. }, SetPresence { .. }]
 }
 
 cases! {
@@ -65,7 +65,7 @@ cases! {
     ]
     V2: [DayAlreadyClosed, DayNotBegun, CloseInProgress, NotLastClose, AlreadySettled, ExceedsPosition,
         InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy, OrderStopped, VoterNotReady, NoReadyMajority, UnknownPayment, ExceedsPayment, WrongCurrency]
-    V4: [WrongSettlementModel, PositionsUnsettled];
+    V4: [WrongSettlementModel, PositionsUnsettled, BicTaken];
     LedgerFull | TooManyReturns | ReturnTooLate | OfferExpired | OfferAccepted | OfferRejected | UnknownOffer =>
         "what needs more rows or time than a golden file can hold, or is told only by a gateway"
 }

@@ -14,7 +14,9 @@ use crate::{
 
 impl Rules<'_> {
     pub(super) fn administer(&mut self, sender: MemberId, admin: &Admin) -> Verdict {
-        if sender != MemberId::OPERATOR {
+        let is_own_presence =
+            matches!(*admin, Admin::SetPresence { member, .. } if member == sender);
+        if sender != MemberId::OPERATOR && !is_own_presence {
             return self.manage_own_keys(sender, admin);
         }
         let state = &mut *self.state;
@@ -61,6 +63,8 @@ impl Rules<'_> {
             Admin::SetSettlementModel { currency, model } => {
                 state.set_settlement_model(currency, model)
             }
+            Admin::SetBic { member, bic } => state.set_bic(member, bic),
+            Admin::SetPresence { member, change } => state.set_presence(member, change),
             Admin::SetLimits { member, change } => state.set_limits(member, change),
             Admin::SetOfferLimit { member, offers_max } => self.set_offer_limit(member, offers_max),
             Admin::RetireClients { member, first, last } => self.retire(member, first, last),

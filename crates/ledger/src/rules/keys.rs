@@ -9,7 +9,7 @@ use crate::{rows::KeyRow, state::State};
 const OWN_KEYS_MAX: u32 = 32;
 
 impl Rules<'_> {
-    /// The only commands that a member may send, and only in a signed batch. Otherwise whoever had seen its
+    /// Besides its presence, these are the only commands that a member may send, and only in a signed batch. Otherwise whoever had seen its
     /// bearer key could give itself a key that outlasts that one.
     pub(super) fn manage_own_keys(&mut self, sender: MemberId, admin: &Admin) -> Verdict {
         let signer = self.authority.signed_by.ok_or(Refusal::NotOperator)?;

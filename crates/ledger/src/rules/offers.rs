@@ -43,6 +43,7 @@ impl Rules<'_> {
             });
         require(offers.slots().count(member) < limit, Refusal::TooManyOffers)?;
         require_room(offers)?;
+        let to = to.filter(|to| !self.presence_of_payee(from, *to).signed_off);
         let to = to.ok_or(Refusal::UnknownPayee)?;
 
         let expires = Elapsed(self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000));

@@ -32,7 +32,7 @@ pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch]) -> usize {
     batches().flat_map(|batch| batch.requests.iter().take(4)).for_each(prefetch);
     let key = |batch: &Batch| keys.slots().get(&(batch.client.member, batch.key));
     batches().filter_map(key).for_each(|slot| keys.prefetch(*slot));
-    let member = |batch: &Batch| members.slots().get(&batch.client.member);
+    let member = |batch: &Batch| members.slots().by_id.get(&batch.client.member);
     batches().filter_map(member).for_each(|slot| members.prefetch(*slot));
     let range = |batch: &Batch| rules.highest_range(batch.client);
     batches().filter_map(range).for_each(|slot| ranges.prefetch(slot));

@@ -5,6 +5,7 @@ mod balances;
 mod checkpoints;
 mod days;
 mod details;
+mod directory;
 mod epochs;
 mod genesis;
 mod limits;

@@ -119,7 +119,8 @@ impl Handover {
     fn payback_time(&self, map: &Map, to: ReplicaId, cx: &Context<'_>) -> Duration {
         let gain = map.worst_floor(cx.id()).saturating_sub(map.worst_floor(to)).max(GAIN_MIN);
         let is_busy = self.ends.front().map(|it| it.1) != self.ends.back().map(|it| it.1);
-        let stall = if is_busy && !map.is_bare_majority() || gain < 2 * cx.peers.uncertainty(cx.now) {
+        let stall = if is_busy && !map.is_bare_majority() || gain < 2 * cx.peers.uncertainty(cx.now)
+        {
             MOVE_STALL
         } else {
             Duration::ZERO

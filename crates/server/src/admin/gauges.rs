@@ -63,6 +63,8 @@ impl Collector for Gauges {
         )?;
         self.queues(&mut page, &status)?;
         self.members(&mut page)?;
+        let silent = self.dispatcher.metrics.silences.silent(status.date.ledger).len() as f64;
+        page.gauge("silent_members", "How many members leave their offers unanswered.", silent)?;
         self.peers(&mut page, &status)?;
         self.machine(&mut page)
     }

@@ -50,6 +50,8 @@ use crate::{
 };
 
 const GAPS_REPORTED_MAX: usize = 256;
+/// A report names at most this many silent members.
+const SILENT_REPORTED_MAX: usize = 16;
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the protocol's thread may take to show that it has heard.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -221,6 +223,8 @@ impl Admin {
         let outgrown = membership.keys.outgrown_voters(&membership.roster);
         let globals = *dispatcher.metrics.globals.lock();
         let (only_key, is_closed_provisionally) = dispatcher.lockout.closing();
+        let mut silent_members = dispatcher.metrics.silences.silent(status.date.ledger);
+        silent_members.truncate(SILENT_REPORTED_MAX);
         Report {
             id: status.id,
             at: dispatcher.process_clock.clock().wall,
@@ -232,6 +236,7 @@ impl Admin {
             is_closed: dispatcher.lockout.is_closed(),
             policy: globals.map(|it| it.policy),
             forgers: dispatcher.metrics.forgeries.gateways(),
+            silent_members,
             only_key,
             is_closed_provisionally,
             is_in_doubt: status.is_in_doubt,

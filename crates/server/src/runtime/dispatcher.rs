@@ -181,7 +181,10 @@ impl Dispatcher {
             admission::charge(&self.admission, self.process_clock.monotonic(), blocks)
         });
         let final_blocks = finalized.iter().flat_map(|blocks| blocks.iter());
-        final_blocks.for_each(|block| self.metrics.forgeries.note(&block.executed));
+        for block in final_blocks {
+            self.metrics.forgeries.note(&block.executed);
+            self.metrics.silences.note(&block.executed);
+        }
         resolving.into_iter().for_each(|call| self.admission.lock().on_resolving(call));
         for reply in replies {
             self.admission.lock().on_reply(reply.call());

@@ -21,7 +21,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::forgery::Forgeries;
+use super::{forgery::Forgeries, silence::Silences};
 use crate::{Counters, Happening};
 
 const HAPPENINGS_MAX: usize = 8;
@@ -36,6 +36,7 @@ pub(crate) struct Metrics {
     pub(crate) connections: Gauge,
     pub(crate) usage: Usage,
     pub(crate) forgeries: Forgeries,
+    pub(crate) silences: Silences,
     /// That of a recent final state.
     pub(crate) globals: Arc<Mutex<Option<Globals>>>,
     /// Whether that state shows an archiver's mark.
@@ -71,6 +72,7 @@ impl Metrics {
             connections: Gauge::default(),
             usage: Usage::default(),
             forgeries: Forgeries::new(),
+            silences: Silences::default(),
             globals: Arc::default(),
             is_archived: Arc::default(),
             answers: Family::default(),
@@ -99,6 +101,8 @@ impl Metrics {
         }
         let help = "Batches in final blocks that lack their key's signature";
         registry.register("forged_batches", help, self.forgeries.batches.clone());
+        let help = "Offers that expired, by the member that they were made to";
+        registry.register("offers_expired", help, self.silences.expired.clone());
         register! {
             blocks_executed "blocks_executed" "Blocks executed, speculation included";
             connections "client_connections" "Open connections on the client port";

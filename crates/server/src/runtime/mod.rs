@@ -9,4 +9,5 @@ pub(crate) mod for_edge;
 pub(crate) mod forgery;
 pub(crate) mod metrics;
 mod rounds;
+pub(crate) mod silence;
 pub(crate) mod threads;

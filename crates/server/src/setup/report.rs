@@ -71,6 +71,9 @@ pub struct Report {
     /// The gateways of the forged batches that it has seen since it started, each with its first block.
     #[serde(default)]
     pub forgers: Vec<(ReplicaId, Height)>,
+    /// The members that have left their offers unanswered for longest, as far as it has seen since it started.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent_members: Vec<crate::Unanswered>,
     /// What it knows of the date.
     #[serde(default)]
     pub date: Option<DateStatus>,

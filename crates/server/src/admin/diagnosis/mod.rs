@@ -105,6 +105,7 @@ impl Diagnosis {
         diagnosis.note_history(&Copies(reports, observers));
         diagnosis.note_date(&cluster, leaders.last().copied());
         diagnosis.note_observers(&cluster);
+        diagnosis.note_silent_members(&cluster);
         diagnosis
     }
 
@@ -142,6 +143,23 @@ impl Diagnosis {
             if self.health == Health::Healthy {
                 self.health = Health::Degraded;
             }
+        }
+    }
+
+    /// The health stays that of the replicas, or any member could hold up an upgrade.
+    fn note_silent_members(&mut self, cluster: &Cluster<'_>) {
+        // A replica that is behind may have missed the answers.
+        let current = cluster.reached().filter(|it| it.serving).flat_map(|it| &it.silent_members);
+        let mut longest = Vec::from_iter(current);
+        longest.sort_unstable_by_key(|it| (it.member, std::cmp::Reverse(it.offers)));
+        longest.dedup_by_key(|it| it.member);
+        for crate::Unanswered { member, offers, expired, .. } in longest {
+            self.summary += &format!(" Member {member} is not answering.");
+            self.advice.push(format!(
+                "Member {member} has answered none of its last {offers} offers, of which {expired} have expired. \
+                 The others lock their payers' money. Call that bank, and have new offers to it refused \
+                 with `kestrel member sign-off {member}`."
+            ));
         }
     }
 

@@ -25,6 +25,7 @@ fn cluster(sketch: &str) -> Reports {
             is_closed: false,
             policy: None,
             forgers: Vec::new(),
+            silent_members: Vec::new(),
             only_key: None,
             is_closed_provisionally: false,
             is_in_doubt: false,

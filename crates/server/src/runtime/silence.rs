@@ -1,0 +1,151 @@
+//! Notices members that leave their offers unanswered, and so lock their payers' money.
+//!
+//! It goes by the final blocks that this process has seen. Any answer ends a member's silence, so no offer need be
+//! remembered.
+
+use std::collections::HashMap;
+
+use kestrel_types::{EventKind, Executed, LedgerEvent, MemberId, OfferEnd, Timestamp};
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, family::Family};
+use serde::{Deserialize, Serialize};
+
+/// Nobody could answer a shorter offer, so it says nothing of its payee.
+const LIFETIME_MS_MIN: u32 = 1000;
+/// A member is silent once it has answered nothing for this long, or has let this many offers expire.
+const SILENT_AFTER_US: u64 = 60_000_000;
+const SILENT_AFTER_EXPIRIES: u64 = 3;
+/// It is reported until this long after the last of those offers was due to expire.
+const REPORTED_FOR_US: u64 = 300_000_000;
+
+/// What a member has left unanswered since its last answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unanswered {
+    /// The payee.
+    pub member: MemberId,
+    /// The date of the first such offer.
+    pub since: Timestamp,
+    /// The date at which the last is due to expire.
+    pub until: Timestamp,
+    /// How many offers there were.
+    pub offers: u64,
+    /// How many have expired.
+    pub expired: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Silences {
+    pub(crate) expired: Family<[(&'static str, u64); 1], Counter>,
+    unanswered: Mutex<HashMap<MemberId, Unanswered, foldhash::fast::RandomState>>,
+}
+
+impl Unanswered {
+    fn is_over(&self, now: Timestamp) -> bool {
+        now.0 > self.until.0.saturating_add(REPORTED_FOR_US)
+    }
+}
+
+impl Silences {
+    pub(crate) fn note(&self, block: &Executed) {
+        if !block.events.is_empty() {
+            self.note_events(block.header.time, block.effects.len(), &block.events);
+        }
+    }
+
+    /// The events from the index `requests` on have no request, and took effect first.
+    fn note_events(&self, now: Timestamp, requests: usize, events: &[LedgerEvent]) {
+        let all = &mut *self.unanswered.lock();
+        let (caused, due) =
+            events.split_at(events.partition_point(|it| (it.index as usize) < requests));
+        for &LedgerEvent { kind, payee: member, payer, index, .. } in due.iter().chain(caused) {
+            match kind {
+                EventKind::Offered { lifetime_ms, .. }
+                    if lifetime_ms >= LIFETIME_MS_MIN && payer != member =>
+                {
+                    let new = Unanswered { member, since: now, until: now, offers: 0, expired: 0 };
+                    let own = all.entry(member).or_insert(new);
+                    if own.is_over(now) {
+                        *own = new;
+                    }
+                    let due = Timestamp(now.0.saturating_add(u64::from(lifetime_ms) * 1000));
+                    (own.offers, own.until) = (own.offers + 1, own.until.max(due));
+                }
+                EventKind::OfferEnded(_, end) => {
+                    if end == OfferEnd::Expired {
+                        self.expired.get_or_create(&[("payee", member.0)]).inc();
+                    }
+                    if (index as usize) < requests {
+                        all.remove(&member);
+                    } else if let Some(own) = all.get_mut(&member) {
+                        own.expired = own.offers.min(own.expired + 1);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The members that are silent, the longest first.
+    pub(crate) fn silent(&self, now: Timestamp) -> Vec<Unanswered> {
+        let is_silent = |it: &&Unanswered| {
+            let is_long = now.0.saturating_sub(it.since.0) >= SILENT_AFTER_US;
+            (is_long || it.expired >= SILENT_AFTER_EXPIRIES) && !it.is_over(now)
+        };
+        let mut silent = Vec::from_iter(self.unanswered.lock().values().filter(is_silent).copied());
+        silent.sort_unstable_by_key(|it| (it.since, it.member));
+        silent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{AccountId, Amount, Currency, PaymentId};
+
+    use super::*;
+
+    const ID: PaymentId = PaymentId([1; 16]);
+
+    fn at(seconds: u64) -> Timestamp {
+        Timestamp(seconds * 1_000_000)
+    }
+
+    fn note(silences: &Silences, seconds: u64, payee: u64, kind: EventKind) {
+        let (payer, payee, reference) = (MemberId(1), MemberId(payee), Default::default());
+        let (from, to, amount, currency) = (AccountId(1), AccountId(2), Amount(3), Currency::EUR);
+        let event =
+            LedgerEvent { index: 0, kind, payer, payee, from, to, amount, currency, reference };
+        let is_caused = kind != EventKind::OfferEnded(ID, OfferEnd::Expired);
+        silences.note_events(at(seconds), is_caused.into(), &[event]);
+    }
+
+    #[test]
+    fn a_member_is_silent_from_a_minute_after_an_offer_until_it_answers_or_the_offers_are_long_over()
+     {
+        let silences = Silences::default();
+        let silent =
+            |seconds| Vec::from_iter(silences.silent(at(seconds)).iter().map(|it| it.member.0));
+        for (payee, lifetime_ms) in
+            [(1, 20_000), (2, 3_600_000), (3, 20_000), (4, 999), (5, 3_600_000)]
+        {
+            note(&silences, 0, payee, EventKind::Offered { id: ID, lifetime_ms });
+        }
+        assert_eq!(
+            [59, 60, 320, 321].map(silent),
+            [vec![], vec![2, 3, 5], vec![2, 3, 5], vec![2, 5]]
+        );
+        note(&silences, 400, 2, EventKind::OfferEnded(ID, OfferEnd::Accepted));
+        note(&silences, 400, 3, EventKind::Offered { id: ID, lifetime_ms: 1000 });
+        assert_eq!(silent(401), [5]);
+    }
+
+    #[test]
+    fn three_expiries_in_a_row_are_silence_at_once() {
+        let silences = Silences::default();
+        for nth in 1..=3 {
+            note(&silences, 0, 2, EventKind::Offered { id: ID, lifetime_ms: 1000 });
+            note(&silences, 1, 2, EventKind::OfferEnded(ID, OfferEnd::Expired));
+            assert_eq!(silences.silent(at(1)).len(), nth / 3);
+        }
+        assert_eq!(silences.expired.get_or_create(&[("payee", 2)]).get(), 3);
+    }
+}
