@@ -96,5 +96,6 @@ fn report(id: u8) -> Report {
             .into(),
         policy: Default::default(),
         forgers: Vec::new(),
+        silent_members: Vec::new(),
     }
 }
