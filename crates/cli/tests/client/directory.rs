@@ -117,21 +117,26 @@ async fn a_member_that_lets_its_offers_expire_is_reported_until_it_answers() {
     let cluster = launch(1).await;
     let [bank, payee] = [BANK, PAYEE].map(|member| cluster.client(member).unwrap());
     let mut feed = bank.feed_from_now().await.unwrap();
-    let shows = async |path, text: &str| {
+    let shows = async |text: &str| {
         let has_it = async || {
-            cluster.admin_get(ReplicaId(0), path).await.ok()?.1.contains(text).then_some(())
+            cluster.admin_get(ReplicaId(0), "/metrics").await.ok()?.1.contains(text).then_some(())
         };
-        eventually(has_it).await.unwrap_or_else(|| panic!("{path} lacks {text:?}"));
+        eventually(has_it).await.unwrap_or_else(|| panic!("the metrics lack {text:?}"));
     };
-    shows("/metrics", "\nkestrel_silent_members 0").await;
+    shows("\nkestrel_silent_members 0").await;
     try_join_all((0..3).map(|nth| bank.offer(id(nth), transfer(10, 20), 1000))).await.unwrap();
     events(&mut feed, 3).await;
-    shows("/metrics", "\nkestrel_offers_expired_total{payee=\"2\"} 3").await;
-    shows("/metrics", "\nkestrel_silent_members 1").await;
-    shows("/status", "Member 2 has answered none of its last 3 offers, of which 3 have expired")
-        .await;
+    shows("\nkestrel_offers_expired_total{payee=\"2\"} 3").await;
+    shows("\nkestrel_silent_members 1").await;
+    let mut status = std::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    let said = status.arg("status").arg("--dir").arg(cluster.dir()).output().unwrap().stdout;
+    let said = Vec::from_iter(str::from_utf8(&said).unwrap().split_whitespace()).join(" ");
+    assert!(
+        said.contains("Member 2 has answered none of its last 3 offers, of which 3 have"),
+        "{said}"
+    );
 
     _ = bank.offer(id("answered"), transfer(10, 20), 3_600_000).await.unwrap();
     _ = payee.reject(BANK, id("answered"), "AC04".parse().unwrap()).await.unwrap();
-    shows("/metrics", "\nkestrel_silent_members 0").await;
+    shows("\nkestrel_silent_members 0").await;
 }

@@ -381,7 +381,7 @@ async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     let (mut reports, mut observers) = (admin.reports(), admin.dispatcher.peers.observer_reports());
-    // This page needs no key, so it names no member.
+    // This page needs no key, so it does not say which members lack a `since`.
     let all =
         reports.iter_mut().map(|(_, it)| it).chain(observers.iter_mut().map(|it| &mut it.report));
     all.flatten().for_each(|report| report.members_without_since.clear());
