@@ -20,7 +20,6 @@ from .days import (
     set_settlement_model,
     settle_net,
 )
-from .directory import DirectoryEntry, set_bic, set_presence
 from .errors import (
     Conflict,
     Forbidden,
@@ -83,6 +82,7 @@ from .model import (
     Withdraw,
     payment_id_of,
 )
+from .presence import DirectoryEntry, set_bic, set_presence
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt, Signer
 from .reports import ListedMember, OpenOffer

@@ -1,31 +1,31 @@
-"""The directory of members, and the commands that change it."""
+"""Who the replicas are now. A client begins with its profile, and follows the handovers."""
 
-from dataclasses import dataclass
+import threading
+from collections.abc import Callable
+from contextlib import suppress
 
-from .v1 import operation_pb2
-
-
-@dataclass(frozen=True)
-class DirectoryEntry:
-    """A member, as any other sees it. A BIC has its 11 characters."""
-
-    member: int
-    name: str
-    bic: str | None
-    signed_off: bool
-    offers_only: bool
+from .profile import Profile
+from .v1.ledger_pb2 import GetHandoversRequest, GetHandoversResponse
 
 
-def set_bic(member: int, bic: str | None) -> operation_pb2.Admin:
-    """The operator's command that gives a member a BIC, or takes it away."""
-    return operation_pb2.Admin(set_bic=operation_pb2.SetBic(member=member, bic=bic))
+class Directory:
+    """Holds the newest profile for a client and its drivers."""
 
+    def __init__(self, profile: Profile) -> None:
+        self.profile = profile
+        # A signal handler may ask for a receipt while its own thread holds the lock.
+        self._lock = threading.RLock()
 
-def set_presence(
-    member: int, *, signed_off: bool | None = None, offers_only: bool | None = None
-) -> operation_pb2.Admin:
-    """The command by which a member refuses new offers, or transfers. `None` changes nothing."""
-    change = operation_pb2.SetPresence(
-        member=member, signed_off=signed_off, offers_only=offers_only
-    )
-    return operation_pb2.Admin(set_presence=change)
+    def learn(self, ask: Callable[[GetHandoversRequest], GetHandoversResponse]) -> None:
+        """Verifies and keeps all the handovers that `ask` gives. It need not be trusted."""
+        while True:
+            page = ask(GetHandoversRequest(epoch=self.profile.epoch))
+            with self._lock:
+                profile = self.profile.extended(page.handovers)
+                if profile.epoch > self.profile.epoch:
+                    # The directory may be read-only. The next run then learns them again.
+                    with suppress(OSError):
+                        profile.save_handovers()
+                    self.profile = profile
+            if not page.handovers or page.epoch <= profile.epoch:
+                return

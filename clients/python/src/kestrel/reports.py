@@ -8,11 +8,11 @@ from typing import Any
 
 from . import days, model
 from .days import DayStatement, TrialBalance
-from .directory import DirectoryEntry
 from .driver import M
 from .errors import KestrelError
 from .freshness import Freshness
 from .model import Account, OpenHold, Position, Transfer
+from .presence import DirectoryEntry
 from .v1 import day_pb2, ledger_pb2, listing_pb2
 
 
