@@ -14,7 +14,9 @@ def test_a_member_signs_off_and_insists_on_offers(tmp_path: Path, flags: list[st
         feed, transfer = payee.feed(), Transfer(101, 201, 5)
         changed = payee.submit(1, 1, set_presence(2, signed_off=True, offers_only=True))
         assert isinstance(payee.receipt(changed.place).fact, Administered)
-        assert next(iter(feed)).place == changed.place
+        while not (entries := feed.next()):
+            pass
+        assert entries[0].place == changed.place
         [entry] = [it for it in bank.directory("linearizable") if it.member == 2]
         assert (entry.bic, entry.signed_off, entry.offers_only) == (None, True, True)
         assert bank.offer(payment_id_of("early"), transfer, 9000).refusal == "unknown_payee"
