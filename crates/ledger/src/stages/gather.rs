@@ -1,0 +1,32 @@
+//! Before the rules: every search of the indexes of payment ids and offers, on any threads.
+
+use super::Prepared;
+use crate::{parallelism::Pool, state::State, storage::BURST, working_set::Entry};
+
+/// A thread is worth waking for this many entries: about 50 µs.
+const PIECE_ENTRIES: usize = 512;
+
+/// Reads the block's working set from the state after its parent, and fills in the guesses of its answers.
+pub(crate) fn gather(state: &State, prepared: &mut Prepared, pool: Option<&Pool>) {
+    let Prepared { working_set, guesses, answers, .. } = prepared;
+    let pieces = working_set.entries.chunks_mut(PIECE_ENTRIES);
+    Pool::fork_join(pool, pieces, |piece| piece.chunks_mut(BURST).for_each(|it| read(state, it)));
+    for &(index, guess) in answers.iter() {
+        guesses[guess as usize] =
+            working_set.of_request(index as usize).expect("it answers").parties;
+    }
+}
+
+/// Each kind of trip to memory is made for all the entries at once, so that they overlap.
+fn read(state: &State, entries: &mut [Entry]) {
+    let (ids, offers) = (state.payment_ids.slots(), &state.offers.slots().by_name);
+    entries.iter_mut().for_each(|entry| entry.payer = state.member(entry.name.0));
+    let keys = || entries.iter().filter_map(Entry::gathered_key);
+    keys().for_each(|key| ids.prefetch(key));
+    if !state.offers.rows().is_empty() {
+        keys().for_each(|key| offers.prefetch(key));
+        let candidates = keys().filter_map(|key| offers.find(key, |_| true));
+        candidates.for_each(|slot| state.offers.prefetch(slot));
+    }
+    entries.iter_mut().for_each(|entry| entry.read(state));
+}
