@@ -35,21 +35,21 @@ pub(crate) struct Entry {
     pub(crate) offer: Option<OfferHandle>,
     /// The accounts of the offer that was open when the entry was read.
     pub(crate) parties: Guess,
-    /// Whether a row of an earlier block may have its id.
-    may_be_indexed: bool,
+    /// Whether a row of an earlier block may have its id. The index is searched beforehand only if this is not yet set.
+    pub(crate) may_be_indexed: bool,
     /// Where this block last wrote its id: under the payer's own slot, and under [`PAYING_OPERATOR`].
     written_at: [Slot; 2],
 }
 
 impl Entry {
-    fn unread(name: PaymentName) -> Self {
+    fn unread(name: PaymentName, needs_id: bool) -> Self {
         let (parties, written_at) = ([NO_SLOT; 2], [NO_SLOT; 2]);
-        Self { name, payer: None, offer: None, parties, may_be_indexed: false, written_at }
+        Self { name, payer: None, offer: None, parties, may_be_indexed: !needs_id, written_at }
     }
 
     #[cold]
     fn fault_in(state: &State, name: PaymentName) -> Self {
-        let mut entry = Self { payer: state.member(name.0), ..Self::unread(name) };
+        let mut entry = Self { payer: state.member(name.0), ..Self::unread(name, false) };
         entry.read(state);
         entry
     }
@@ -58,7 +58,7 @@ impl Entry {
     #[inline]
     pub(crate) fn read(&mut self, State { payment_ids, offers, .. }: &State) {
         let Some(key) = self.gathered_key() else { return };
-        self.may_be_indexed = self.name.0 == MemberId::OPERATOR || payment_ids.holds(key);
+        self.may_be_indexed = self.may_be_indexed || payment_ids.holds(key);
         if let Some(slot) = offers.find(key) {
             self.offer = Some(OfferHandle::of_slot(slot));
             self.parties = [offers[slot].from, offers[slot].to];
@@ -127,7 +127,9 @@ impl WorkingSet {
                 set.entries.reserve(count - index);
                 set.by_request = vec![NO_ENTRY; count];
             }
-            set.by_request[index] = set.find_or_add(name, || Entry::unread(name));
+            // An answer seldom asks about its id, and the operator's ids have two keys.
+            let needs_id = operation.payment_id().is_some() && sender != MemberId::OPERATOR;
+            set.by_request[index] = set.find_or_add(name, || Entry::unread(name, needs_id));
         }
         set
     }

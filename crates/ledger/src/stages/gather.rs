@@ -22,7 +22,8 @@ fn read(state: &State, entries: &mut [Entry]) {
     let (ids, offers) = (state.payment_ids.slots(), &state.offers.slots().by_name);
     entries.iter_mut().for_each(|entry| entry.payer = state.member(entry.name.0));
     let keys = || entries.iter().filter_map(Entry::gathered_key);
-    keys().for_each(|key| ids.prefetch(key));
+    let with_ids = entries.iter().filter(|entry| !entry.may_be_indexed);
+    with_ids.filter_map(Entry::gathered_key).for_each(|key| ids.prefetch(key));
     if !state.offers.rows().is_empty() {
         keys().for_each(|key| offers.prefetch(key));
         let candidates = keys().filter_map(|key| offers.find(key, |_| true));
