@@ -100,7 +100,7 @@ impl<'a> PartyFetcher<'a> {
     #[inline(never)]
     fn step(&mut self, State { accounts, positions, .. }: &State) {
         let (next, later) = self.later.split_at(self.later.len().min(TRANSFERS_AT_ONCE));
-        let account = |slot: &Slot| accounts.rows().get(*slot as usize);
+        let account = |slot: &Slot| accounts.get(*slot);
         let arrived = self.arriving.as_flattened().iter().filter_map(account);
         arrived.for_each(|account| positions.prefetch(account.position));
         next.as_flattened().iter().for_each(|slot| accounts.prefetch(*slot));

@@ -4,7 +4,7 @@ use kestrel_types::merkle::Domain;
 
 use crate::{
     parallelism::Pool,
-    state::{State, TABLES},
+    state::{OFFERS_TABLE, PAYMENT_IDS_TABLE, Split, State, TABLES, in_table_order},
     storage::{AnyTable, Committed},
     working_set::Writes,
 };
@@ -16,35 +16,37 @@ const SHARED_WRITES_MIN: usize = 512;
 /// and the next are one to the tables.
 pub(crate) fn scatter(
     state: &mut State,
-    Writes { ids, offers }: Writes,
+    writes: Writes,
     keys: Option<&[Domain; TABLES]>,
     pool: Option<&Pool>,
 ) -> Option<[Committed; TABLES]> {
-    let is_worth_sharing = ids.len().max(offers.len()) >= SHARED_WRITES_MIN;
     let commit =
         |nth: usize, table: &mut dyn AnyTable| Some(table.commit(keys?[nth], pool.is_some()));
-    let mut committed = [const { None }; TABLES];
-    let (before, id_table, offer_table, after) = state.split();
-    let (done_before, rest) = committed.split_at_mut(before.len());
-    let ([done_ids, done_offers], done_after) = rest.split_first_chunk_mut().expect("they follow");
-    let (first, ids, offers) = (before.len(), &ids, &offers);
+    let Split { accounts, payment_ids, offers, mut others } = state.split();
+    let (mut of_ids, mut of_offers, mut committed) = (None, None, [const { None }; TABLES]);
     // The caller takes the first job, since the rules have left those rows in its cache.
-    let mut others = before
-        .into_iter()
-        .zip(done_before)
-        .zip(0..)
-        .chain(after.into_iter().zip(done_after).zip(first + 2..));
     let jobs: [&mut (dyn FnMut() + Send); _] = [
-        &mut || others.by_ref().for_each(|((table, done), nth)| *done = commit(nth, table)),
         &mut || {
-            offer_table.write_back(offers);
-            *done_offers = commit(first + 1, offer_table);
+            let own = in_table_order(
+                [Some(&mut *accounts as _), None, None],
+                others.each_mut().map(|it| Some(&mut **it)),
+            );
+            own.into_iter()
+                .enumerate()
+                .for_each(|(nth, table)| committed[nth] = table.and_then(|it| commit(nth, it)));
+            accounts.scatter(pool);
         },
         &mut || {
-            id_table.write_back(ids);
-            *done_ids = commit(first, id_table);
+            offers.write_back(&writes.offers);
+            of_offers = commit(OFFERS_TABLE, offers);
+        },
+        &mut || {
+            payment_ids.write_back(&writes.ids);
+            of_ids = commit(PAYMENT_IDS_TABLE, payment_ids);
         },
     ];
+    let is_worth_sharing = writes.ids.len().max(writes.offers.len()) >= SHARED_WRITES_MIN;
     Pool::fork_join(pool.filter(|_| is_worth_sharing), jobs.into_iter(), |job| job());
+    (committed[PAYMENT_IDS_TABLE], committed[OFFERS_TABLE]) = (of_ids, of_offers);
     keys.map(|_| committed.map(|it| it.expect("every table has committed")))
 }
