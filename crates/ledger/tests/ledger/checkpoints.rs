@@ -13,6 +13,16 @@ use crate::{SMALL, begin_restore, chunks, extend, next_blocks, restore, start};
 const WIDE: Shape = Shape { accounts: 40_000, batches_max: 300, others_share: 0.1 };
 
 #[test]
+fn chunks_that_are_encoded_on_several_threads_come_in_order_and_are_the_same() {
+    let (mut traffic, mut ledger, _) = start(1, WIDE, 4);
+    extend(&mut traffic, &mut ledger, 2);
+    ledger.finalize(Height(1));
+    let checkpoint = ledger.checkpoint();
+    let whole = (0..checkpoint.manifest().chunks()).map(|index| (index, None));
+    assert!(checkpoint.encode_many(whole) == chunks(&checkpoint));
+}
+
+#[test]
 fn a_checkpoint_can_be_read_while_blocks_come_and_go() {
     let (mut traffic, mut ledger, _) = start(1, WIDE, 2);
     let mut still = restore(&ledger.checkpoint(), 1);
