@@ -21,6 +21,7 @@ mod signatures;
 mod streaming;
 mod timelines;
 mod versions;
+mod working_set;
 
 use std::sync::Arc;
 
