@@ -5,6 +5,10 @@
 
 use std::sync::{Arc, PoisonError, RwLock};
 
+/// The caller tries this often to join before it sleeps, which takes about as long as one piece of work. Were it to
+/// sleep at once, it would then wait to be woken, and on crowded cores for a core too.
+const JOIN_SPINS: usize = if cfg!(miri) { 2 } else { 4096 };
+
 /// A job for another thread.
 pub(crate) type Job = Box<dyn FnOnce() + Send>;
 
@@ -15,7 +19,9 @@ struct CloseOnDrop(Arc<Gate>);
 
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = None;
+        let spun = (0..JOIN_SPINS)
+            .find_map(|_| self.0.try_write().inspect_err(|_| std::hint::spin_loop()).ok());
+        *spun.unwrap_or_else(|| self.0.write().unwrap_or_else(PoisonError::into_inner)) = None;
     }
 }
 

@@ -4,8 +4,13 @@
 //! reads a slot, so the rules only log those steps. They are replayed on numbers afterwards, and each row is
 //! then written and indexed once, at its final slot.
 
-use super::{NO_SLOT, OfferRow, grown};
-use crate::storage::{BURST, Row, Slot, Table, prefetch_room};
+use super::{NO_SLOT, OfferIndex, OfferRow, grown};
+use crate::{
+    parallelism::Pool,
+    storage::{BURST, Row, Slot, Table, prefetch, prefetch_room},
+};
+
+type Key = <OfferRow as Row>::Key;
 
 /// Names an offer throughout one block: by the slot at which the block found it, or counting on from the table's end.
 #[derive(Clone, Copy)]
@@ -22,7 +27,7 @@ impl OfferHandle {
 pub(crate) struct OfferWrites {
     made: Vec<OfferRow>,
     /// Each offer that has ended, with how many had been made by then.
-    ended: Vec<(OfferHandle, u32)>,
+    ended: Vec<(OfferHandle, u32, Key)>,
 }
 
 impl OfferWrites {
@@ -61,19 +66,20 @@ impl OfferWrites {
 
     #[inline]
     pub(crate) fn end(&mut self, table: &mut Table<OfferRow>, offer: OfferHandle) {
-        let (payer, _) = self.row(table, offer).name;
+        let key @ ((payer, _), _) = self.row(table, offer).key();
         table.slots_mut().counts[payer as usize] -= 1;
-        self.ended.push((offer, self.made.len() as u32));
+        self.ended.push((offer, self.made.len() as u32, key));
     }
 
-    /// Replays the steps on a table of `len` rows. Each ending moves only the last row, so no earlier row can move
+    /// Replays the steps on the table's slots. Each ending moves only the last row, so no earlier row can move
     /// than the one that is as far from the end as there are endings.
-    fn replay(&self, len: Slot) -> Placement {
+    fn replay(&self, table: &Table<OfferRow>) -> Placement {
+        let len = table.rows().len() as Slot;
         let first = len.saturating_sub(self.ended.len() as Slot);
         // The handle at each slot, and the slot of each handle. Both count from `first`.
         let mut handles = Vec::from_iter(first..len);
         let (mut slots, mut len_min) = (handles.clone(), len);
-        let ends = self.ended.iter().map(|&(offer, made)| (Some(offer.0), made));
+        let ends = self.ended.iter().map(|&(offer, made, _)| (Some(offer.0), made));
         for (ended, made) in ends.chain([(None, self.made.len() as u32)]) {
             for handle in first + slots.len() as Slot..len + made {
                 slots.push(first + handles.len() as Slot);
@@ -91,16 +97,23 @@ impl OfferWrites {
             }
             ended.checked_sub(first).inspect(|at| slots[*at as usize] = NO_SLOT);
         }
-        Placement { first, slots, len_min }
+        let made = slots.split_off((len - first) as usize);
+        let moved = (first..).zip(slots).filter(|(from, to)| ![*from, NO_SLOT].contains(to));
+        let moved = moved.map(|(from, to)| (table[from].key(), from, to)).collect();
+        let ended = self.ended.iter().map(|&(offer, _, key)| (key, offer.0));
+        Placement { ended: ended.filter(|(_, slot)| *slot < len).collect(), moved, made, len_min }
     }
 }
 
 /// Where a block leaves the offers.
 struct Placement {
-    /// Offers with lower handles stay where they are, unless they end.
-    first: Slot,
-    /// The final slot of each handle from `first` on, or [`NO_SLOT`].
-    slots: Vec<Slot>,
+    /// The offers of earlier blocks that it has ended.
+    ended: Vec<(Key, Slot)>,
+    /// Those that it has moved, from one slot to another. An offer moves only into the slot of one that has ended,
+    /// so none is overwritten before it has moved.
+    moved: Vec<(Key, Slot, Slot)>,
+    /// The slot of each offer that it has made, or [`NO_SLOT`] if it has ended that too.
+    made: Vec<Slot>,
     /// The fewest rows that the table had at any step.
     len_min: Slot,
 }
@@ -111,53 +124,70 @@ impl Table<OfferRow> {
     }
 
     /// Leaves the rows, the index and the undo records as if each step had been taken in the table itself.
-    pub(crate) fn write_back(&mut self, writes: &OfferWrites) {
+    ///
+    /// `then` is called once the rows are written. The table lacks its index meanwhile, which another thread may have.
+    pub(crate) fn write_back(
+        &mut self,
+        writes: &OfferWrites,
+        pool: Option<&Pool>,
+        mut then: impl FnMut(&mut Self) + Send,
+    ) {
+        if writes.len() == 0 {
+            return then(self);
+        }
+        let (placement, mut index) = (writes.replay(self), std::mem::take(self.slots_mut()));
+        let jobs: [&mut (dyn FnMut() + Send); _] = [
+            &mut || {
+                self.write_rows(writes, &placement);
+                then(self);
+            },
+            &mut || index.write_back(&writes.made, &placement),
+        ];
+        Pool::fork_join(pool, jobs.into_iter(), |job| job());
+        *self.slots_mut() = index;
+    }
+
+    fn write_rows(&mut self, writes: &OfferWrites, placement: &Placement) {
         let (len, open_count) = (self.rows().len() as Slot, writes.open_count(self));
-        let Placement { first, slots, len_min } = writes.replay(len);
-        let (old_slots, made_slots) = slots.split_at((len - first) as usize);
-
-        let ended = Vec::from_iter(writes.ended.iter().map(|(it, _)| it.0).filter(|it| *it < len));
-        for slots in ended.chunks(BURST) {
-            self.prefetch_indexed(slots.iter().copied());
-            for &slot in slots {
-                let key = self.edit(slot).key();
-                self.slots_mut().unlink(key, slot);
-            }
+        for ended in placement.ended.chunks(BURST) {
+            ended.iter().for_each(|(_, slot)| self.prefetch(*slot));
+            ended.iter().for_each(|(_, slot)| _ = self.edit(*slot));
         }
-        (len_min..len).for_each(|slot| _ = self.edit(slot));
-
-        // A row moves only into the slot of an offer that has ended, so none is overwritten before it has moved.
-        let moves = (first..).zip(old_slots).filter(|(from, to)| ![*from, NO_SLOT].contains(to));
-        for moves in Vec::from_iter(moves).chunks(BURST) {
-            self.prefetch_indexed(moves.iter().map(|(from, _)| *from));
-            for &(from, &to) in moves {
-                let row = self[from];
-                self.slots_mut().relink(row.key(), from, to);
-                *self.edit(to) = row;
-            }
-        }
-
+        (placement.len_min..len).for_each(|slot| _ = self.edit(slot));
+        placement.moved.iter().for_each(|&(_, from, to)| *self.edit(to) = self[from]);
         self.resize_unindexed(open_count);
-        for (rows, slots) in writes.made.chunks(BURST).zip(made_slots.chunks(BURST)) {
-            rows.iter().for_each(|row| self.slots().by_name.prefetch(row.name));
-            for (row, &slot) in rows.iter().zip(slots).filter(|(_, slot)| **slot != NO_SLOT) {
-                self.slots_mut().link(row.key(), slot);
-                *self.edit(slot) = *row;
-            }
+        for (rows, slots) in writes.made.chunks(BURST).zip(placement.made.chunks(BURST)) {
+            rows.iter().for_each(prefetch);
+            let open = rows.iter().zip(slots).filter(|(_, slot)| **slot != NO_SLOT);
+            open.for_each(|(row, slot)| *self.edit(*slot) = *row);
+        }
+    }
+}
+
+impl OfferIndex {
+    fn write_back(&mut self, made: &[OfferRow], placement: &Placement) {
+        for ended in placement.ended.chunks(BURST) {
+            self.prefetch(ended.iter().copied());
+            ended.iter().for_each(|&(key, slot)| self.unlink(key, slot));
+        }
+        for moved in placement.moved.chunks(BURST) {
+            self.prefetch(moved.iter().map(|&(key, from, _)| (key, from)));
+            moved.iter().for_each(|&(key, from, to)| self.relink(key, from, to));
+        }
+        for (rows, slots) in made.chunks(BURST).zip(placement.made.chunks(BURST)) {
+            rows.iter().for_each(|row| self.by_name.prefetch(row.name));
+            let open = rows.iter().zip(slots).filter(|(_, slot)| **slot != NO_SLOT);
+            open.for_each(|(row, slot)| self.link(row.key(), *slot));
         }
     }
 
-    /// Starts to fetch these rows, and then what the index has of them.
-    fn prefetch_indexed(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        let index = self.slots();
-        for slot in slots.clone() {
-            self.prefetch(slot);
-            index.prefetch_links(slot);
+    /// Starts to fetch all that it has of these offers.
+    fn prefetch(&self, offers: impl Iterator<Item = (Key, Slot)> + Clone) {
+        for ((name, _), slot) in offers.clone() {
+            self.by_name.prefetch(name);
+            self.prefetch_links(slot);
         }
-        for slot in slots {
-            index.by_name.prefetch(self[slot].name);
-            index.prefetch_neighbours(slot);
-        }
+        offers.for_each(|(_, slot)| self.prefetch_neighbours(slot));
     }
 }
 
@@ -205,7 +235,7 @@ mod tests {
                         writes.end(&mut deferred, handles.swap_remove(slot));
                     }
                 }
-                deferred.write_back(&writes);
+                deferred.write_back(&writes, None, |_| ());
                 assert_eq!(observed(&mut deferred), observed(&mut direct));
             }
         }

@@ -24,6 +24,7 @@ pub(crate) fn scatter(
         |nth: usize, table: &mut dyn AnyTable| Some(table.commit(keys?[nth], pool.is_some()));
     let Split { accounts, payment_ids, offers, mut others } = state.split();
     let (mut of_ids, mut of_offers, mut committed) = (None, None, [const { None }; TABLES]);
+    let sharing = pool.filter(|_| writes.ids.len().max(writes.offers.len()) >= SHARED_WRITES_MIN);
     // The caller takes the first job, since the rules have left those rows in its cache.
     let jobs: [&mut (dyn FnMut() + Send); _] = [
         &mut || {
@@ -37,16 +38,14 @@ pub(crate) fn scatter(
             accounts.scatter(pool);
         },
         &mut || {
-            offers.write_back(&writes.offers);
-            of_offers = commit(OFFERS_TABLE, offers);
+            offers.write_back(&writes.offers, sharing, |it| of_offers = commit(OFFERS_TABLE, it));
         },
         &mut || {
             payment_ids.write_back(&writes.ids);
             of_ids = commit(PAYMENT_IDS_TABLE, payment_ids);
         },
     ];
-    let is_worth_sharing = writes.ids.len().max(writes.offers.len()) >= SHARED_WRITES_MIN;
-    Pool::fork_join(pool.filter(|_| is_worth_sharing), jobs.into_iter(), |job| job());
+    Pool::fork_join(sharing, jobs.into_iter(), |job| job());
     (committed[PAYMENT_IDS_TABLE], committed[OFFERS_TABLE]) = (of_ids, of_offers);
     keys.map(|_| committed.map(|it| it.expect("every table has committed")))
 }
