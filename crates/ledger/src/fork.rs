@@ -50,6 +50,7 @@ pub(crate) fn fork_join(jobs: usize, spawn: impl Fn(Job), work: &(dyn Fn() + Syn
 
 /// They need no other module, so that Miri can run this file alone.
 #[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "each test is the caller that owns the threads")]
 mod tests {
     use std::{
         panic::{AssertUnwindSafe, catch_unwind},
