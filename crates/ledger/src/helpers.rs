@@ -14,8 +14,6 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::fork::Job;
-
 thread_local!(static IS_HELPER: Cell<bool> = const { Cell::new(false) });
 
 /// Once it is dropped, its threads finish the queued jobs and end.
@@ -23,7 +21,7 @@ pub(crate) struct Helpers(Arc<Mutex<Queue>>);
 
 #[derive(Default)]
 struct Queue {
-    jobs: VecDeque<Job>,
+    jobs: VecDeque<Box<dyn FnOnce() + Send>>,
     /// The last to fall asleep is woken first, since its caches are warmest.
     sleepers: Vec<Thread>,
     is_closed: bool,
@@ -46,18 +44,8 @@ impl Helpers {
 
     /// Jobs begin in the order in which they were given.
     pub(crate) fn spawn(&self, job: impl FnOnce() + Send + 'static) {
-        let job = Box::new(job);
-        self.enqueue(|jobs| jobs.push_back(job));
-    }
-
-    /// For a job that the deciding thread is waiting for. It begins before all others.
-    pub(crate) fn spawn_first(&self, job: Job) {
-        self.enqueue(|jobs| jobs.push_front(job));
-    }
-
-    fn enqueue(&self, add: impl FnOnce(&mut VecDeque<Job>)) {
         let mut queue = self.0.lock();
-        add(&mut queue.jobs);
+        queue.jobs.push_back(Box::new(job));
         let sleeper = queue.sleepers.pop();
         drop(queue);
         sleeper.iter().for_each(Thread::unpark);

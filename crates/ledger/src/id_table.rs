@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     rows::leaf,
-    storage::{BURST, Index, Row, Slot, Table, prefetch},
+    storage::{Index, Row, Slot, Table, prefetch},
 };
 
 /// By this long after a block, every creation time in it is too old to be accepted again.
@@ -78,61 +78,39 @@ impl Row for IdRow {
     }
 }
 
-/// The keys that a block has written and overwritten, of which the index does not know yet.
-#[derive(Default)]
-pub(crate) struct IdWrites {
-    added: Vec<(IdKey, Slot)>,
-    removed: Vec<(IdKey, Slot)>,
-}
-
-impl IdWrites {
-    pub(crate) fn reserve(&mut self, count: usize) {
-        self.added.reserve(count);
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.added.len()
-    }
-}
-
 /// The table, while one block adds to it.
 pub(crate) struct IdQueue<'a> {
     pub(crate) table: &'a mut Table<IdRow>,
-    pub(crate) writes: &'a mut IdWrites,
     pub(crate) window: &'a mut IdWindow,
     pub(crate) rows_max: usize,
     pub(crate) rules: RulesVersion,
 }
 
 impl IdQueue<'_> {
-    /// Adds an id as the newest, even if an older row has it too. Returns its slot.
+    /// Adds an id as the newest, even if an older row has it too.
     #[inline]
-    pub(crate) fn remember(&mut self, key: IdKey, height: Height, now: Timestamp) -> Slot {
+    pub(crate) fn remember(&mut self, key: IdKey, height: Height, now: Timestamp) {
         if std::mem::replace(&mut self.window.newest_height, height) != height {
             self.append(IdRow::marker_key(height, now), now);
         }
-        self.append(key, now)
+        self.append(key, now);
     }
 
     #[inline]
-    fn append(&mut self, key: IdKey, now: Timestamp) -> Slot {
+    fn append(&mut self, key: IdKey, now: Timestamp) {
         let newest = self.window.newest_slot;
-        let slot = match self.table.rows().get(newest as usize).map(|row| row.next) {
-            None => self.table.push_unindexed(IdRow { key, next: 0 }),
-            Some(oldest) if self.forget(oldest, now) => {
-                let forgotten = std::mem::replace(&mut self.table.edit(oldest).key, key);
-                self.writes.removed.push((forgotten, oldest));
-                oldest
-            }
-            Some(oldest) => {
-                let added = self.table.push_unindexed(IdRow { key, next: oldest });
-                self.table.edit(newest).next = added;
-                added
-            }
+        let Some(oldest) = self.table.rows().get(newest as usize).map(|row| row.next) else {
+            self.table.push(IdRow { key, next: 0 });
+            return;
         };
-        self.writes.added.push((key, slot));
-        self.window.newest_slot = slot;
-        slot
+        self.window.newest_slot = if self.forget(oldest, now) {
+            self.table.replace(oldest, IdRow { key, next: self.table[oldest].next });
+            oldest
+        } else {
+            let added = self.table.push(IdRow { key, next: oldest });
+            self.table.edit(newest).next = added;
+            added
+        };
     }
 
     /// Gives up the oldest row, if it may go. An id may, since its block's marker has gone.
@@ -149,28 +127,16 @@ impl IdQueue<'_> {
 }
 
 impl Table<IdRow> {
-    /// Whether an indexed row has the key. While a block is decided, its own rows are not indexed.
     #[inline]
     pub(crate) fn holds(&self, key: IdKey) -> bool {
         self.slots().find(key, |slot| self[slot].key == key).is_some()
     }
 
-    #[inline]
-    pub(crate) fn holds_at(&self, slot: Slot, key: IdKey) -> bool {
-        self.rows().get(slot as usize).is_some_and(|row| row.key == key)
-    }
-
-    /// Brings the index up to date. Additions come first, since a block may overwrite its own rows.
-    pub(crate) fn write_back(&mut self, IdWrites { added, removed }: &IdWrites) {
-        let index = self.slots_mut();
-        for (keys, change) in
-            [(added, IdIndex::insert as fn(&mut _, _, _)), (removed, IdIndex::remove)]
-        {
-            for keys in keys.chunks(BURST) {
-                keys.iter().for_each(|(key, _)| index.prefetch(*key));
-                keys.iter().for_each(|(key, slot)| change(index, *key, *slot));
-            }
-        }
+    /// Starts to fetch the index entries of the next `count` rows that will be overwritten.
+    pub(crate) fn prefetch_oldest(&self, window: &IdWindow, count: usize) {
+        let newest = self.rows().get(window.newest_slot as usize);
+        let oldest = std::iter::successors(newest, |row| Some(&self[row.next])).skip(1);
+        oldest.take(count).for_each(|row| self.slots().prefetch(row.key));
     }
 }
 
@@ -264,12 +230,9 @@ impl Index<IdKey> for IdIndex {
         let (shard, tag) = self.locate(key);
         self.shards[shard].remove(Entry { tag, slot });
     }
-}
 
-impl IdIndex {
-    /// Notes that a key has gone to another slot, which no key has.
     #[inline]
-    pub(crate) fn moved(&mut self, key: IdKey, from: Slot, to: Slot) {
+    fn moved(&mut self, key: IdKey, from: Slot, to: Slot) {
         let (shard, tag) = self.locate(key);
         let shard = &mut self.shards[shard];
         let at = shard.position(Entry { tag, slot: from });
@@ -349,9 +312,7 @@ mod tests {
         counts: impl IntoIterator<Item = u64>,
     ) -> Vec<usize> {
         let (table, window) = (&mut Table::default(), &mut IdWindow::default());
-        let writes = &mut IdWrites::default();
-        let (mut queue, mut heights) =
-            (IdQueue { table, writes, window, rows_max, rules }, Vec::new());
+        let (mut queue, mut heights) = (IdQueue { table, window, rows_max, rules }, Vec::new());
         let write_block = |(second, count): (u64, u64)| {
             for _ in 0..count {
                 queue.remember(
@@ -361,7 +322,6 @@ mod tests {
                 );
                 heights.push(Height(second));
             }
-            queue.table.write_back(&std::mem::take(queue.writes));
             for (nth, height) in
                 (0..).zip(&heights).filter(|it| *it.1 != queue.window.forgotten_through)
             {

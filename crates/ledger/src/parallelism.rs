@@ -3,7 +3,7 @@
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
-use crate::{fork::fork_join, helpers::Helpers};
+use crate::helpers::Helpers;
 
 /// More than one, so that a thread that comes late leaves its share to the others.
 const PIECES_PER_THREAD: usize = 3;
@@ -43,27 +43,6 @@ impl Pool {
             Some((_, helpers)) => helpers.spawn(work),
             None => work(),
         }
-    }
-
-    /// Does `work` on each piece of one block. The caller begins with the first, and those of the `pool`'s threads
-    /// that are free in time take some of the others.
-    pub(crate) fn fork_join<T: Send>(
-        pool: Option<&Self>,
-        pieces: impl ExactSizeIterator<Item = T> + Send,
-        work: impl Fn(T) + Sync,
-    ) {
-        let Some(Self(Some((pool, helpers)))) = pool.filter(|_| pieces.len() > 1) else {
-            return pieces.for_each(work);
-        };
-        let jobs = pieces.len().min(pool.current_num_threads()) - 1;
-        let (mut pieces, caller) = (pieces, std::thread::current().id());
-        let (first, queue) = (Mutex::new(pieces.next()), Mutex::new(pieces));
-        fork_join(jobs, |job| helpers.spawn_first(job), &|| {
-            if std::thread::current().id() == caller {
-                first.lock().take().into_iter().for_each(&work);
-            }
-            std::iter::from_fn(|| queue.lock().next()).for_each(&work);
-        });
     }
 
     /// Does `work`, cut up for at most `threads_max` threads.

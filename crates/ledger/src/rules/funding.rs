@@ -105,7 +105,6 @@ impl State {
             if retired <= i64::MAX - money - credit - retired {
                 continue;
             }
-            self.accounts.scatter(None);
             let accounts = self.accounts.rows().iter().filter(|it| it.currency == currency);
             let beyond_limits: i128 = accounts
                 .map(|it| {

@@ -10,14 +10,14 @@
 use kestrel_types::{
     Amount, BLOCK_OFFER_EXPIRIES_MAX, Elapsed, EventKind, LedgerEvent, MemberId,
     OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT, OfferEnd, Operation, Outcome, PaymentId, Reference,
-    Refusal, RulesVersion, Transfer,
+    Refusal, Request, RulesVersion, Transfer,
 };
 
-use super::{Guess, Rules, Verdict, payments::Payment, require};
+use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
 use crate::{
-    offer_table::{OfferHandle, OfferRow},
-    state::ROWS_MAX,
-    working_set::PaymentName,
+    offer_table::OfferRow,
+    state::State,
+    storage::{BURST, Slot},
 };
 
 /// Open offers take about 150 bytes each, so this many take 1.3 GB.
@@ -32,23 +32,23 @@ impl Rules<'_> {
         transfer: &Transfer,
         guess: Guess,
     ) -> Verdict {
+        let (offers, member) =
+            (&self.state.offers, self.state.member(sender).expect("it has a key"));
         let id = id.ok_or(Refusal::InvalidOffer)?;
         require((1..=OFFER_LIFETIME_MS_MAX).contains(&lifetime_ms), Refusal::InvalidLifetime)?;
         let Payment { from, to, amount } = self.check(sender, transfer, guess)?;
-        let name @ (member, _) = self.payment((sender, id)).key(self.state).expect("it has a key");
-        let open_count = self.writes.offers.open_count(&self.state.offers);
-        let limit = offers_allowed(self.state.members[member].offers_max, open_count, || {
-            self.crowded_share()
-        });
-        require(self.state.offers.slots().count(member) < limit, Refusal::TooManyOffers)?;
-        require(open_count < ROWS_MAX, Refusal::LedgerFull)?;
+        let limit =
+            offers_allowed(self.state.members[member].offers_max, offers.rows().len(), || {
+                self.crowded_share()
+            });
+        require(offers.slots().count(member) < limit, Refusal::TooManyOffers)?;
+        require_room(offers)?;
         let to = to.ok_or(Refusal::UnknownPayee)?;
 
         let expires = Elapsed(self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000));
         let (made_at, reference) = (self.height, Reference::new(transfer.reference.as_deref()));
-        let offer = OfferRow { name, from, to, amount, expires, made_at, reference };
-        let handle = self.writes.offers.make(&mut self.state.offers, offer);
-        self.edit_payment((sender, id)).offer = Some(handle);
+        let offer = OfferRow { name: (member, id), from, to, amount, expires, made_at, reference };
+        self.state.offers.push(offer);
         let event = self.event_of(&offer, EventKind::Offered { id, lifetime_ms });
         self.reserve(from, event.payer != event.payee, amount);
         self.events.push(event);
@@ -57,30 +57,20 @@ impl Rules<'_> {
 
     /// The open offer that `answer` names, if it was made to `sender`.
     #[inline]
-    pub(crate) fn answered_offer(
-        &self,
-        sender: MemberId,
-        answer: &Operation,
-    ) -> Option<(PaymentName, OfferHandle)> {
+    pub(crate) fn answered_offer(&self, sender: MemberId, answer: &Operation) -> Option<Slot> {
         let (payer, id, _) = answer.answer()?;
-        let offer = self.payment((payer, id)).offer?;
-        (self.state.accounts[self.offer_row(offer).to].owner == sender)
-            .then_some(((payer, id), offer))
-    }
-
-    #[inline]
-    fn offer_row(&self, offer: OfferHandle) -> &OfferRow {
-        self.writes.offers.row(&self.state.offers, offer)
+        let slot = self.state.offers.find((self.state.member(payer)?, id))?;
+        (self.state.accounts[self.state.offers[slot].to].owner == sender).then_some(slot)
     }
 
     /// Ends the offer that `answer` names, even if it is refused. Were the offer left open, a late copy
     /// of the answer could settle after its sender had been told that it had not.
     pub(super) fn answer(&mut self, sender: MemberId, answer: &Operation) -> Verdict {
-        let ((name, offer), (.., asked)) = self
+        let (slot, (.., asked)) = self
             .answered_offer(sender, answer)
             .zip(answer.answer())
             .ok_or(Refusal::UnknownOffer)?;
-        let OfferRow { name: (payer, _), from, to, amount, expires, .. } = *self.offer_row(offer);
+        let OfferRow { name: (payer, _), from, to, amount, expires, .. } = self.state.offers[slot];
         let is_suspended =
             self.version >= RulesVersion::V3 && self.state.members[payer].limits.suspended;
         let can_settle = !is_suspended
@@ -91,7 +81,7 @@ impl Rules<'_> {
             OfferEnd::Accepted if !can_settle => OfferEnd::Cancelled,
             _ => asked,
         };
-        let event = self.end_offer(name, end);
+        let event = self.end_offer(slot, end);
         self.events.push(event);
         if end == OfferEnd::Accepted {
             self.pay(Payment { from, to: Some(to), amount });
@@ -109,17 +99,18 @@ impl Rules<'_> {
         operation: &Operation,
         refusal: Refusal,
     ) {
-        let Some((name, _)) = self.answered_offer(sender, operation) else { return };
+        let Some(slot) = self.answered_offer(sender, operation) else { return };
         let is_late = refusal == Refusal::OfferExpired;
         let event =
-            self.end_offer(name, if is_late { OfferEnd::Expired } else { OfferEnd::Cancelled });
+            self.end_offer(slot, if is_late { OfferEnd::Expired } else { OfferEnd::Cancelled });
         self.events.push(event);
     }
 
     /// Ends offers whose time has come. A block does this before its first request.
     pub(crate) fn expire_offers(&mut self, events: &mut Vec<LedgerEvent>) {
-        for (payer, id) in self.state.offers.due(self.globals.elapsed, BLOCK_OFFER_EXPIRIES_MAX) {
-            events.push(self.end_offer((self.state.members[payer].id, id), OfferEnd::Expired));
+        for name in self.state.offers.due(self.globals.elapsed, BLOCK_OFFER_EXPIRIES_MAX) {
+            let slot = self.state.offers.find(name).expect("it is open");
+            events.push(self.end_offer(slot, OfferEnd::Expired));
         }
     }
 
@@ -130,16 +121,53 @@ impl Rules<'_> {
         Ok(())
     }
 
+    /// An answer takes four trips to memory, one after another: to the index, the row, the accounts and their
+    /// positions. This makes each kind of trip for many answers at once, so that they overlap.
+    pub(crate) fn prefetch_offers<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
+        let State { offers, accounts, positions, .. } = &*self.state;
+        if offers.rows().is_empty() {
+            return;
+        }
+        let (index, mut answered) = (offers.slots(), Vec::with_capacity(4 * BURST));
+        requests.filter_map(|it| it.operation.answer()).for_each(|(payer, id, _)| {
+            answered.push((self.state.member(payer).unwrap_or_default(), id));
+        });
+        // The last rows will move into the freed slots. They are not recent while answers outnumber offers.
+        let len = offers.rows().len() as Slot;
+        let moving = len.saturating_sub(answered.len() as Slot)..len;
+        moving.clone().for_each(|slot| offers.prefetch(slot));
+        answered.iter().for_each(|name| index.by_name.prefetch(*name));
+        let mut slots = Vec::with_capacity(answered.len());
+        slots.extend(answered.iter().filter_map(|name| index.by_name.find(*name, |_| true)));
+        for &slot in &slots {
+            offers.prefetch(slot);
+            index.prefetch_links(slot);
+        }
+        for slot in moving {
+            index.by_name.prefetch(offers[slot].name);
+            index.prefetch_neighbours(slot);
+        }
+        for &slot in &slots {
+            accounts.prefetch(offers[slot].from);
+            accounts.prefetch(offers[slot].to);
+            index.prefetch_neighbours(slot);
+        }
+        for &slot in &slots {
+            positions.prefetch(accounts[offers[slot].from].position);
+            positions.prefetch(accounts[offers[slot].to].position);
+        }
+    }
+
     #[inline]
-    fn end_offer(&mut self, name @ (_, id): PaymentName, end: OfferEnd) -> LedgerEvent {
-        let handle = self.edit_payment(name).offer.take().expect("it is open");
-        let offer @ &OfferRow { from, amount, made_at, .. } = self.offer_row(handle);
+    fn end_offer(&mut self, slot: Slot, end: OfferEnd) -> LedgerEvent {
+        let offer @ &OfferRow { name: name @ (_, id), from, amount, made_at, .. } =
+            &self.state.offers[slot];
         let event = self.event_of(offer, EventKind::OfferEnded(id, end));
-        self.writes.offers.end(&mut self.state.offers, handle);
+        self.state.offers.swap_remove(slot);
         self.reserve(from, event.payer != event.payee, -amount);
         // A repeat that is on its way has found neither the offer nor this end in the history.
         if made_at < self.globals.floor && self.version >= RulesVersion::V3 {
-            self.remember_id(name, false);
+            self.remember_id(self.key_of_payment(name));
         }
         event
     }

@@ -13,8 +13,7 @@ use kestrel_types::{
 use super::Rules;
 use crate::{
     id_table::{IdKey, IdQueue, PAYING_OPERATOR, rows_max},
-    storage::Slot,
-    working_set::{Entry, PaymentName},
+    storage::{BURST, Slot},
 };
 
 impl Rules<'_> {
@@ -28,16 +27,15 @@ impl Rules<'_> {
     ) -> Result<(), Effect> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
-        let entry = self.payment((batch.client.member, payment.id));
-        let key = entry.key(self.state).expect("it has a key");
+        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
         // An open offer may have outlived both the table and the retained history.
         let is_taken = if batch.client.member == MemberId::OPERATOR
             && self.version >= RulesVersion::V3
             && operation.is_issue()
         {
-            entry.is_remembered(self.state, key)
+            self.state.payment_ids.holds(key)
         } else {
-            self.remembers_id(&entry, key) || entry.offer.is_some()
+            self.remembers_id(key) || self.state.offers.find(key).is_some()
         };
         if is_taken
             || batch.annex.repeats.contains(&(at as u16))
@@ -67,6 +65,7 @@ impl Rules<'_> {
         self.check_id(batch, at, barred)?;
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
+        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
         if let Some(sent) = operation.as_return() {
             self.original = self.weigh_evidence(sent, batch.annex.evidence(at))?;
         }
@@ -77,39 +76,34 @@ impl Rules<'_> {
                 ranges.edit(ranges.slots().at_or_below(batch.client, seq.0).expect("it is used"));
             range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
-        self.remember_id((batch.client.member, payment.id), operation.is_issue());
+        self.remember_id(if operation.is_issue() { key } else { self.key_of_payment(key) });
         Ok(())
     }
 
     /// Where the table keeps the id of a request that issues no money. The operator's are kept apart, or one key
     /// could take the id of a funding that approvers have yet to sign.
     #[inline]
-    fn key_of_payment(&self, payer: MemberId, key @ (_, id): IdKey) -> IdKey {
-        let is_apart = payer == MemberId::OPERATOR && self.version >= RulesVersion::V3;
+    pub(super) fn key_of_payment(&self, key @ (payer, id): IdKey) -> IdKey {
+        let is_apart =
+            self.state.members[payer].id == MemberId::OPERATOR && self.version >= RulesVersion::V3;
         if is_apart { (PAYING_OPERATOR, id) } else { key }
     }
 
-    /// Whether the table has the id of the payment with this entry and key, for a request of any kind.
+    /// Whether the table has this id, for a request of any kind.
     #[inline]
-    pub(super) fn remembers_id(&self, entry: &Entry, key: IdKey) -> bool {
-        let other = self.key_of_payment(entry.name.0, key);
-        entry.is_remembered(self.state, key)
-            || other.0 != key.0 && entry.is_remembered(self.state, other)
+    pub(super) fn remembers_id(&self, key: IdKey) -> bool {
+        let (table, other) = (&self.state.payment_ids, self.key_of_payment(key));
+        table.holds(key) || other.0 != key.0 && table.holds(other)
     }
 
     #[inline]
-    pub(super) fn remember_id(&mut self, name: PaymentName, is_issue: bool) {
-        let key = self.payment(name).key(self.state).expect("its payer is a member");
-        let key = if is_issue { key } else { self.key_of_payment(name.0, key) };
-        let mut queue = IdQueue {
-            table: &mut self.state.payment_ids,
-            writes: &mut self.writes.ids,
-            window: &mut self.globals.payment_ids,
-            rows_max: rows_max(self.version),
-            rules: self.version,
-        };
-        let slot = queue.remember(key, self.height, self.now);
-        self.edit_payment(name).note_written(key, slot);
+    pub(super) fn remember_id(&mut self, key: IdKey) {
+        let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
+        IdQueue { table, window, rows_max: rows_max(self.version), rules: self.version }.remember(
+            key,
+            self.height,
+            self.now,
+        );
     }
 
     /// A signed payment must be dated, or a gateway could replay it once the table had forgotten it.
@@ -123,5 +117,22 @@ impl Rules<'_> {
         let (created, now) = (u64::from(payment.created_s) * 1_000_000, self.now.0);
         (now.saturating_sub(age)..=now.saturating_add(lead)).contains(&created)
             && created > self.globals.payment_ids.forgotten_date.0.saturating_add(lead)
+    }
+
+    /// Starts to fetch the index entries that a block's ids will need, so that those trips to memory overlap.
+    pub(crate) fn prefetch_ids<'a>(&self, sent: impl Iterator<Item = (MemberId, &'a [Request])>) {
+        let mut keys = Vec::new();
+        for (member, requests) in sent {
+            let Some(payer) = self.state.member(member) else { continue };
+            keys.reserve(requests.len().max(BURST));
+            let ids = requests.iter().filter_map(|request| request.operation.payment_id());
+            ids.for_each(|id| keys.push((payer, id)));
+        }
+        let (table, offers) = (&self.state.payment_ids, &self.state.offers.slots().by_name);
+        for &key in &keys {
+            table.slots().prefetch(key);
+            offers.prefetch(key);
+        }
+        table.prefetch_oldest(&self.globals.payment_ids, keys.len());
     }
 }

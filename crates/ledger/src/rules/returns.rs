@@ -18,10 +18,9 @@ const CROWDED_RETURNS: usize = 1 << 24;
 
 impl Rules<'_> {
     fn stage_of_payment(&self, sent: &Return) -> PaymentStage {
-        let entry = self.payment((sent.payer, sent.of.payment_id));
-        match entry.key(self.state) {
-            Some(_) if entry.offer.is_some() => PaymentStage::Offered,
-            Some(key) if self.remembers_id(&entry, key) => PaymentStage::Ended,
+        match self.state.member(sent.payer).map(|payer| (payer, sent.of.payment_id)) {
+            Some(key) if self.state.offers.find(key).is_some() => PaymentStage::Offered,
+            Some(key) if self.remembers_id(key) => PaymentStage::Ended,
             _ => PaymentStage::Unknown,
         }
     }

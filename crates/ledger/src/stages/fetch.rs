@@ -18,9 +18,9 @@ const TRANSFERS_AT_ONCE: usize = BURST / 2;
 /// in the cache.
 const REQUESTS_AT_ONCE: usize = 2 * BURST;
 
-/// Fetches the first of `batches`, whose requests begin at `index`, with their keys, members, ranges and offers.
-/// Returns how many batches that was.
-pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch], index: usize) -> usize {
+/// Fetches the first of `batches`, with their keys, members, ranges, payment ids and offers. Returns how
+/// many batches that was.
+pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch]) -> usize {
     let State { keys, members, ranges, .. } = &*rules.state;
     let mut requests = 0;
     let last = batches.iter().position(|batch| {
@@ -36,16 +36,15 @@ pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch], index: usize) 
     batches().filter_map(member).for_each(|slot| members.prefetch(*slot));
     let range = |batch: &Batch| rules.highest_range(batch.client);
     batches().filter_map(range).for_each(|slot| ranges.prefetch(slot));
-    fetch_requests(rules, batches().flat_map(|batch| first_requests(&batch.requests)), index);
+    fetch_requests(rules, batches().map(|batch| (batch, first_requests(&batch.requests))));
     window.len()
 }
 
 /// Fetches for the next requests of a large batch, if those before `at` were all that had been fetched for.
-/// `index` is its place in the block.
 #[inline]
-pub(super) fn fetch_within(rules: &Rules<'_>, batch: &Batch, at: usize, index: usize) {
+pub(super) fn fetch_within(rules: &Rules<'_>, batch: &Batch, at: usize) {
     if at > 0 && at.is_multiple_of(REQUESTS_AT_ONCE) {
-        fetch_requests(rules, first_requests(&batch.requests[at..]).iter(), index);
+        fetch_requests(rules, [(batch, first_requests(&batch.requests[at..]))].into_iter());
     }
 }
 
@@ -53,28 +52,26 @@ fn first_requests(requests: &[Request]) -> &[Request] {
     &requests[..requests.len().min(REQUESTS_AT_ONCE)]
 }
 
-/// Fetches what the requests from `index` on need, if they have ids or answer offers.
+/// Fetches the payment ids and offers of some requests of each of some batches.
 #[inline(never)]
 fn fetch_requests<'a>(
-    Rules { state, working_set, .. }: &Rules<'_>,
-    requests: impl Iterator<Item = &'a Request> + Clone,
-    index: usize,
+    rules: &Rules<'_>,
+    parts: impl Iterator<Item = (&'a Batch, &'a [Request])> + Clone,
 ) {
-    if working_set.entries.is_empty() {
-        return;
-    }
     // Another thread may have decoded the block, and a request with an id lies in two more allocations.
-    let identified = || requests.clone().filter_map(|it| it.operation.identified());
+    let searched = || parts.clone().filter(|(batch, _)| batch.annex.absent_through.0 > 0);
+    let identified =
+        || searched().flat_map(|(_, requests)| requests).filter_map(|it| it.operation.identified());
     identified().for_each(prefetch);
-    let entries = requests.clone().zip(index..).filter_map(|(_, at)| working_set.of_request(at));
-    entries.filter_map(|entry| entry.offer).for_each(|offer| state.offers.prefetch_offer(offer));
     identified().for_each(|it| {
         let reference = it.operation.transfers().first().and_then(|it| it.reference.as_deref());
         reference.and_then(|text| text.as_bytes().first()).inspect(|byte| prefetch(*byte));
     });
+    rules.prefetch_ids(searched().map(|(batch, requests)| (batch.client.member, requests)));
+    rules.prefetch_offers(parts.flat_map(|(_, requests)| requests));
 }
 
-/// Fetches the accounts of a block's transfers and answers, and then their owners' positions.
+/// Fetches the accounts of a block's transfers, and then their owners' positions.
 pub(super) struct PartyFetcher<'a> {
     /// Those whose accounts are on their way.
     arriving: &'a [Guess],
@@ -100,7 +97,7 @@ impl<'a> PartyFetcher<'a> {
     #[inline(never)]
     fn step(&mut self, State { accounts, positions, .. }: &State) {
         let (next, later) = self.later.split_at(self.later.len().min(TRANSFERS_AT_ONCE));
-        let account = |slot: &Slot| accounts.get(*slot);
+        let account = |slot: &Slot| accounts.rows().get(*slot as usize);
         let arrived = self.arriving.as_flattened().iter().filter_map(account);
         arrived.for_each(|account| positions.prefetch(account.position));
         next.as_flattened().iter().for_each(|slot| accounts.prefetch(*slot));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_types::{AccountId, Block, Body, Height, Request, RulesVersion};
+use kestrel_types::{AccountId, Block, Body, Height, RulesVersion};
 
 use super::Task;
 use crate::{
@@ -10,16 +10,12 @@ use crate::{
     rules::Guess,
     signatures::{PendingChecks, Signers},
     storage::Directory,
-    working_set::WorkingSet,
 };
 
-/// A block that has been decoded, with a guess for each transfer and each answer, in order.
+/// A block that has been decoded, with a guess for each transfer that it names, in order.
 pub(crate) struct Prepared {
     pub(crate) body: Arc<Body>,
     pub(crate) guesses: Vec<Guess>,
-    /// The index of each answer and the position of its guess, which is not known until the block is gathered.
-    pub(super) answers: Vec<(u32, u32)>,
-    pub(crate) working_set: WorkingSet,
     pub(crate) signatures: PendingChecks,
 }
 
@@ -38,17 +34,12 @@ impl Prepared {
         let signatures = signers.begin(&body, pool);
         let mut ids: Vec<[AccountId; 2]> =
             Vec::with_capacity(body.batches.iter().map(|batch| batch.requests.len()).sum());
-        let mut answers = Vec::new();
-        body.requests().enumerate().for_each(|(index, (_, Request { operation, .. }))| {
-            if operation.answer().is_some() {
-                answers.push((index as u32, ids.len() as u32));
-                ids.push([AccountId::NONE; 2]);
-            }
-            ids.extend(operation.transfers().iter().map(|one| [one.from, one.to]));
+        body.requests().for_each(|(_, request)| {
+            ids.extend(request.operation.transfers().iter().map(|one| [one.from, one.to]));
         });
         let mut guesses = vec![Guess::default(); ids.len()];
         directory.guess(ids.as_flattened(), guesses.as_flattened_mut());
-        Self { working_set: WorkingSet::of(&body), body, guesses, answers, signatures }
+        Self { body, guesses, signatures }
     }
 }
 

@@ -21,10 +21,6 @@ pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'stat
     /// replica would otherwise pause at the same block to move it.
     const BUSY_ROWS: usize = 0;
 
-    /// Whether a block may work on [copies](super::Table::gather) of rows. Such rows must never move, and must keep
-    /// their [previous](Self::previous) values.
-    const HAS_CELLS: bool = false;
-
     /// Fills a slot until its chunk arrives.
     fn blank() -> Self;
 

@@ -2,6 +2,7 @@
 
 mod against_model;
 mod balances;
+mod busy_blocks;
 mod checkpoints;
 mod days;
 mod details;
@@ -21,7 +22,6 @@ mod signatures;
 mod streaming;
 mod timelines;
 mod versions;
-mod working_set;
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Blocks that are large enough to be gathered and scattered by several threads, and in which payments meet.
+//! Blocks that are large enough to be shared among threads, and in which payments meet.
 
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Options};
 use kestrel_model::{Model, block};

@@ -4,15 +4,12 @@
 //! list in no particular order. So making or ending an offer takes constant time, and only a new or an
 //! emptied cohort touches the ordered set of deadlines.
 
-mod writes;
-
 use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use kestrel_types::{Elapsed, Height, Reference};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::writes::{OfferHandle, OfferWrites};
 use crate::{
     id_table::{IdIndex, IdKey},
     rows::leaf,
@@ -86,13 +83,13 @@ impl OfferIndex {
     }
 
     #[inline]
-    fn prefetch_links(&self, slot: Slot) {
+    pub(crate) fn prefetch_links(&self, slot: Slot) {
         prefetch(&self.links[slot as usize]);
     }
 
     /// Starts to fetch those of its neighbours in its cohort.
     #[inline]
-    fn prefetch_neighbours(&self, slot: Slot) {
+    pub(crate) fn prefetch_neighbours(&self, slot: Slot) {
         for neighbour in self.links[slot as usize] {
             self.links.get(neighbour as usize).inspect(|links| prefetch(*links));
         }
@@ -106,22 +103,10 @@ impl OfferIndex {
 }
 
 impl Index<(IdKey, Cohort)> for OfferIndex {
-    fn insert(&mut self, key @ ((payer, _), _): (IdKey, Cohort), slot: Slot) {
-        *grown(&mut self.counts, payer) += 1;
-        self.link(key, slot);
-    }
-
-    fn remove(&mut self, key @ ((payer, _), _): (IdKey, Cohort), slot: Slot) {
-        self.counts[payer as usize] -= 1;
-        self.unlink(key, slot);
-    }
-}
-
-/// These leave the counts alone.
-impl OfferIndex {
     #[inline]
-    fn link(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
+    fn insert(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.insert(name, slot);
+        *grown(&mut self.counts, name.0) += 1;
         let next = self.heads.insert(cohort, slot);
         *grown(&mut self.links, slot) = [NO_SLOT, next.unwrap_or(NO_SLOT)];
         match next {
@@ -131,8 +116,9 @@ impl OfferIndex {
     }
 
     #[inline]
-    fn unlink(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
+    fn remove(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.remove(name, slot);
+        self.counts[name.0 as usize] -= 1;
         let [previous, next] = self.links[slot as usize];
         if next != NO_SLOT {
             self.links[next as usize][0] = previous;
@@ -148,7 +134,7 @@ impl OfferIndex {
     }
 
     #[inline]
-    fn relink(&mut self, (name, cohort): (IdKey, Cohort), from: Slot, to: Slot) {
+    fn moved(&mut self, (name, cohort): (IdKey, Cohort), from: Slot, to: Slot) {
         self.by_name.moved(name, from, to);
         let links @ [previous, next] = self.links[from as usize];
         self.links[to as usize] = links;
