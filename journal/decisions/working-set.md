@@ -48,7 +48,8 @@ Six cores of an EPYC, which other work kept full, and 20 or 30 million accounts.
 
 In the run that gave 1,000 against 599, the working set took 913 on one thread, so four threads were slower than one.
 
-QUIET
+No run on idle cores was possible, so it is not known whether it wins there.
+
 ## Wrong guesses
 
 - **That the trips to memory were most of the serial step.** The rules already prefetch in bursts. With every account in a cell, deciding a plain transfer still took about 200 ns, as it did without.
