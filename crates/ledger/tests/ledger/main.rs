@@ -2,6 +2,7 @@
 
 mod against_model;
 mod balances;
+mod busy_blocks;
 mod checkpoints;
 mod days;
 mod details;
