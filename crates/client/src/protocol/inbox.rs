@@ -76,6 +76,12 @@ impl Origin {
         Self { since: kestrel_types::ReadToken::from(height).into(), ..self }
     }
 
+    /// For payment ids that were first sent after this time.
+    #[must_use]
+    pub fn since_time(self, time: kestrel_types::Timestamp) -> Self {
+        Self { since: SinceFields { since_time_us: Some(time.0), ..self.since }, ..self }
+    }
+
     pub(crate) fn named(client: u64, timeline: TimelineId, after_height: u64) -> Self {
         Self {
             client,
