@@ -1,5 +1,6 @@
 //! Kestrel's laboratory: everything that measures the system or tries to break it.
 
+mod aged;
 pub mod attack;
 pub mod bench;
 pub mod chaos;

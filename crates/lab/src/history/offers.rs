@@ -21,6 +21,9 @@ pub struct Args {
     /// Offers and acceptances in all
     #[arg(long, default_value_t = 20_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     operations: u64,
+    /// Start the index of payment ids with this many made-up entries
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    aged_ids: u64,
     /// Where to put the files, which are removed afterwards
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
@@ -37,19 +40,26 @@ pub struct Report {
     /// The longest that one block took to execute.
     execute_ms_max: f64,
     append_ns: f64,
+    /// The longest that one block took to append.
+    append_ms_max: f64,
     /// Grouping a block's events by member, and freeing the block.
     window_ns: f64,
     /// Reading one member's events from the disk.
     catch_up_ns: f64,
+    /// Loading the index of payment ids after a start, in all.
+    load_ms: f64,
+    /// The memory of that index.
+    index_mb: f64,
     /// Ruling out a new id by the filters.
     screen_ns: f64,
-    /// Ruling it out by the indexes on the disk, as beyond the filters' budget.
+    /// Ruling it out in full, with a read of the disk if the filter cannot.
     search_ns: f64,
 }
 
 /// Builds the history and measures it.
 pub fn run(args: &Args) -> Result<Report> {
     let directory = tempfile::Builder::new().prefix("kestrel-history").tempdir_in(&args.dir)?;
+    crate::aged::write_ids(&[directory.path().into()], args.aged_ids)?;
     let open = |options| History::open(RealDisk::new(directory.path())?, options);
     let mut source = Source::new(Workload::Offers, 3_000_000, 1);
     let mut ledger = Ledger::genesis(source.genesis(), Options::default())?;
@@ -59,7 +69,7 @@ pub fn run(args: &Args) -> Result<Report> {
     reader.follow([]);
 
     let (mut executions, mut log_bytes) = (Vec::new(), 0);
-    let [mut append, mut window] = [Duration::ZERO; _];
+    let [mut append, mut append_max, mut window] = [Duration::ZERO; _];
     for _ in 0..blocks {
         let block = [source.block(BLOCK)];
         log_bytes += block[0].bytes.len();
@@ -72,6 +82,7 @@ pub fn run(args: &Args) -> Result<Report> {
             timed(|| history.append(&FinalBlock { executed, certificate: None }));
         appended?;
         append += spent;
+        append_max = append_max.max(spent);
         window += timed(|| reader.feed_news()).1;
     }
     reader.unfollow();
@@ -83,9 +94,15 @@ pub fn run(args: &Args) -> Result<Report> {
     let screen = |ids: &[PaymentId]| reader.screen_ids(MemberId(1), ids.iter().copied(), Height(0));
     let ((), screen) = timed(|| ids.chunks(BATCH).map(screen).for_each(drop));
     let history_bytes = reader.extent().bytes;
+    let (is_any_used, search) = timed(|| is_any_used(&reader, &ids));
+    let index_bytes = reader.id_index_bytes();
     drop((history, reader));
-    let unfiltered = open(HistoryOptions { id_filter_bytes_max: 1 << 10, ..Default::default() })?;
-    let (is_any_used, search) = timed(|| is_any_used(&unfiltered.reader(), &ids));
+    let mut history = open(HistoryOptions::default())?;
+    let ((), load) = timed(|| {
+        while history.reader().is_loading_ids() {
+            history.tend_ids();
+        }
+    });
     ensure!(!is_any_used?, "a new id was found");
 
     let operations = (blocks as usize * BLOCK) as f64;
@@ -100,8 +117,11 @@ pub fn run(args: &Args) -> Result<Report> {
         execute_late_ns: mean_ns(&executions[executions.len() * 3 / 4..]),
         execute_ms_max: executions.iter().max().map_or(0.0, |it| it.as_secs_f64() * 1e3),
         append_ns: each(append),
+        append_ms_max: append_max.as_secs_f64() * 1e3,
         window_ns: each(window),
         catch_up_ns: each(catch_up),
+        load_ms: load.as_secs_f64() * 1e3,
+        index_mb: index_bytes as f64 / 1e6,
         screen_ns: screen.as_nanos() as f64 / NEW_IDS as f64,
         search_ns: search.as_nanos() as f64 / NEW_IDS as f64,
     })
@@ -148,12 +168,17 @@ impl fmt::Display for Report {
             self.execute_ns, self.execute_late_ns
         )?;
         writeln!(f, "slowest block{:8.1} ms", self.execute_ms_max)?;
-        writeln!(f, "appending    {:8.0} ns", self.append_ns)?;
+        writeln!(
+            f,
+            "appending    {:8.0} ns, and at most {:.1} ms a block",
+            self.append_ns, self.append_ms_max
+        )?;
         writeln!(f, "live feeds   {:8.0} ns", self.window_ns)?;
+        writeln!(f, "index of ids {:8.0} MB, loaded in {:.0} ms", self.index_mb, self.load_ms)?;
         writeln!(f, "a late feed  {:8.0} ns", self.catch_up_ns)?;
         writeln!(
             f,
-            "a new id     {:8.0} ns in the filters, and {:.0} without",
+            "a new id     {:8.0} ns in the filters, and {:.0} in all",
             self.screen_ns, self.search_ns
         )
     }

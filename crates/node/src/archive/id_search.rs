@@ -1,6 +1,6 @@
 //! A gateway's search of its history for the payment ids of a batch, before the batch is ordered.
 //!
-//! Filters in memory rule out nearly every new id at once, on the caller's thread. A batch with any
+//! The memory of the index rules out most new ids at once, on the caller's thread. A batch with any
 //! other id goes to the [`Resolver`](super::Resolver), which may wait for the disk. So does one with a
 //! return, whose payment must be read.
 //!
@@ -74,6 +74,12 @@ fn ids_of(batch: &Batch) -> impl Iterator<Item = (u16, PaymentId)> {
 impl IdSearch {
     pub(super) fn encoded_bytes(&self) -> usize {
         self.submission.size()
+    }
+
+    /// Starts the reads of its ids, so that they overlap with each other and with those of other batches.
+    pub(super) fn prefetch<D: Disk>(&self, history: &HistoryReader<D>) {
+        history
+            .prefetch_ids(self.batch.client.member, self.doubtful.iter().rev().map(|(_, id)| *id));
     }
 
     pub(super) fn is_done(&self) -> bool {

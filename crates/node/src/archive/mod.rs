@@ -190,8 +190,8 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         }
         self.backfill.fill(&mut self.history)?;
 
-        let is_loading = self.history.load_ids();
+        let has_id_work = self.history.tend_ids();
         let request_due = self.backfill.request(&self.history, now, out);
-        Ok((is_loading || self.backfill.has_arrived()).then_some(now).or(request_due))
+        Ok((has_id_work || self.backfill.has_arrived()).then_some(now).or(request_due))
     }
 }

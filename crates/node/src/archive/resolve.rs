@@ -29,7 +29,7 @@ const TURN_BYTES: usize = 256 << 10;
 /// What may wait in all. A member gets no more than it leaves free, and then its repeats are told
 /// to come again.
 const WAITING_BYTES_MAX: usize = 96 << 20;
-/// What may wait while the filters are loading: some 2,000 ids, which take a tenth of a second. Another gateway
+/// What may wait while the index of ids is loading: some 2,000 ids, which take a tenth of a second. Another gateway
 /// serves any further ones sooner.
 const LOADING_BYTES_MAX: usize = 512 << 10;
 /// About what a request takes once it is decoded and answered, besides its text and its links.
@@ -106,6 +106,9 @@ impl<D: Disk> Resolver<D> {
             && self.history.is_loading_ids();
         if is_better_elsewhere || self.bytes + held >= WAITING_BYTES_MAX {
             return job.finish(&self.history, out);
+        }
+        if let Job::Ids(search) = &job {
+            search.prefetch(&self.history);
         }
         let queue = self.queues.entry(member).or_default();
         queue.bytes += job.bytes();

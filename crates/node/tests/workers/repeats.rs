@@ -205,7 +205,7 @@ fn a_gateway_that_is_loading_its_filters_sends_a_backlog_of_ids_elsewhere() {
     };
     let mut history = History::open(disk, options).unwrap();
     assert!((1..5).contains(&count_taken(&history)));
-    while history.load_ids() {}
+    while history.tend_ids() {}
     assert_eq!(count_taken(&history), 20);
 }
 

@@ -227,11 +227,11 @@ impl Gauges {
             "Members that have lately sent any replica payment ids without `since`.",
             members_without_since(&reports).len() as f64,
         )?;
-        let filters = self.history.id_filter_bytes() as f64;
+        let index_bytes = self.history.id_index_bytes() as f64;
         page.gauge(
             "payment_id_filter_bytes",
-            "The memory of the filters of payment ids.",
-            filters,
+            "The memory of the index of payment ids.",
+            index_bytes,
         )?;
         let refuses = self.dispatcher.status.borrow().storage.refuses_members;
         page.gauge(

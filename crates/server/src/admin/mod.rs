@@ -326,6 +326,9 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
                 let why_not = "the ledger's date is in doubt: see `kestrel status`\n";
                 return (StatusCode::SERVICE_UNAVAILABLE, why_not);
             }
+            if admin.gateway.history().is_loading_ids() {
+                return (StatusCode::SERVICE_UNAVAILABLE, "loading the index of payment ids\n");
+            }
             if status.role == ReplicaRole::Voter
                 && Copies(&admin.reports(), &admin.dispatcher.peers.observer_reports())
                     .must_wait_for(status.id)

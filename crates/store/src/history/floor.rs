@@ -25,9 +25,6 @@ impl<D: Disk> History<D> {
     pub fn raise_floor(&mut self, floor: Height) {
         let mut catalog = self.shared.catalog.write();
         catalog.floor = catalog.floor.max(floor);
-        let oldest = catalog.oldest();
-        drop(catalog);
-        self.shared.id_filter.write().trim(oldest);
     }
 
     /// Takes note that the ledger's final state no longer holds every payment id.

@@ -15,6 +15,7 @@
 //! history-N.blocks     see `segment`               in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
 //! history-M.index      see `skip`                  a skip index has no blocks
+//! history-ids-D-N      see `id_index`              once there are many payment ids
 //! tail-HEIGHT-HASH     see `fill`                  blocks that are not yet proven
 //! ```
 //!
@@ -25,6 +26,7 @@
 mod catalog;
 mod files;
 mod floor;
+mod id_index;
 mod index;
 mod inventory;
 mod manifest;
@@ -36,6 +38,7 @@ mod varint;
 mod writer;
 
 pub use catalog::Extent;
+pub use id_index::SyntheticIds;
 pub use index::ids::PaymentName;
 pub use inventory::SegmentFiles;
 use kestrel_types::Height;
@@ -76,8 +79,11 @@ pub struct HistoryOptions {
     pub copy_bytes_per_second: u64,
     /// How fast the blocks are reread in search of decay, at most. Zero turns that off.
     pub scrub_bytes_per_second: u64,
-    /// The most memory for the filters of payment ids. A retained id takes 2.5 bytes.
+    /// The most memory for the filters of payment ids. With less than 2.5 bytes for each retained id, more new ids
+    /// cost a read.
     pub id_filter_bytes_max: usize,
+    /// A slice of the index of payment ids is split once it has more entries. Up to half as many need no file.
+    pub id_slice_entries: usize,
 }
 
 impl Default for HistoryOptions {
@@ -93,6 +99,7 @@ impl Default for HistoryOptions {
             copy_bytes_per_second: 62_500_000,
             scrub_bytes_per_second: 16 << 20,
             id_filter_bytes_max: 1 << 30,
+            id_slice_entries: 2 << 20,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the writer and the readers have in common.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, sync::atomic::AtomicBool};
 
 use kestrel_types::Height;
 use parking_lot::{Mutex, RwLock};
@@ -10,7 +10,7 @@ use super::{
     HistoryOptions,
     catalog::Catalog,
     files::{Serial, is_damage},
-    index::id_filter::IdFilter,
+    id_index::IdIndex,
     query::{
         by_member::FeedBlock,
         cache::{Cache, Decoded},
@@ -28,7 +28,9 @@ pub(super) struct Shared<D> {
     pub(super) refuted: Mutex<BTreeSet<Height>>,
     /// Files in which the operating system has refused a read, for the writer to try again.
     pub(super) unreadable: Mutex<BTreeSet<Serial>>,
-    pub(super) id_filter: RwLock<IdFilter>,
+    pub(super) id_index: RwLock<IdIndex>,
+    /// Whether a reader may have marked a file of that index as damaged.
+    pub(super) has_damaged_ids: AtomicBool,
     pub(super) cache: RwLock<Cache<Decoded>>,
     /// For the feeds that are catching up.
     pub(super) feed_cache: RwLock<Cache<FeedBlock>>,
@@ -45,7 +47,8 @@ impl<D> Shared<D> {
         let (live, newest_event) = Default::default();
         Self {
             disk,
-            id_filter: RwLock::default(),
+            id_index: RwLock::default(),
+            has_damaged_ids: AtomicBool::new(false),
             feed_cache: RwLock::default(),
             skims: Mutex::default(),
             options,

@@ -76,7 +76,7 @@ impl Posting {
     }
 
     #[inline]
-    pub(super) fn hash(self) -> u64 {
+    pub(in crate::history) fn hash(self) -> u64 {
         self.0 >> POSITION_BITS
     }
 
@@ -99,7 +99,7 @@ impl Posting {
 
     /// Turns the low bits of a height into a position in the segment that starts at `first`.
     #[inline]
-    fn counted_from(self, first: Height) -> Self {
+    pub(in crate::history) fn counted_from(self, first: Height) -> Self {
         self.at(self.position().wrapping_sub(first.0 as u32))
     }
 }
@@ -215,7 +215,7 @@ impl Postings {
     }
 
     /// Every posting, in no order.
-    pub(super) fn all(&self) -> impl Iterator<Item = Posting> {
+    pub(in crate::history) fn all(&self) -> impl Iterator<Item = Posting> {
         self.chunks.iter().flat_map(|(_, chunk)| &chunk.postings).chain(&self.newest).copied()
     }
 

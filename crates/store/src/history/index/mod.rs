@@ -13,8 +13,6 @@
 //! The blocks' offsets and their checksums are little-endian. A segment that has payment ids has a
 //! third table for them: see [`ids`].
 
-pub(super) mod id_filter;
-pub(super) mod id_loader;
 pub(super) mod ids;
 pub(super) mod mentions;
 pub(super) mod merge;
@@ -40,7 +38,7 @@ use super::{
 use crate::{Disk, File, frame};
 
 /// How many rows are written between two looks at the writer's queue: under a millisecond's work.
-const SLICE_ROWS: usize = 16 << 10;
+pub(super) const SLICE_ROWS: usize = 16 << 10;
 
 /// What an index file is.
 #[derive(Serialize, Deserialize)]

@@ -1,13 +1,12 @@
 //! Finding payments by id or by reference: for a gateway, which must know that an id is new, and for
 //! the parties.
 
-use std::{borrow::Cow, mem, ops::RangeInclusive};
+use std::{borrow::Cow, mem};
 
 use kestrel_types::{
     Details, EventKind, Height, MemberId, OfferEnd, Operation, PaymentId, Place, RulesVersion,
 };
 use memchr::memmem;
-use rangemap::RangeInclusiveSet;
 
 use super::{
     cache::Decoded,
@@ -53,7 +52,8 @@ impl<D: Disk> Finder<'_, D> {
     /// Whether a retained block has the request that used up this id, or the end of its offer. Were the id
     /// free once only the end is left, an answer to a second offer would be told of the first one's end.
     ///
-    /// The id was first sent after the height `since`. Earlier blocks are searched only as far as the filters reach.
+    /// The id was first sent after the height `since`. Every block that is held is searched all the same, but one
+    /// that is missing may be passed over up to that height.
     pub fn is_id_used(
         &mut self,
         payer: MemberId,
@@ -208,11 +208,8 @@ impl<D: Disk> Finder<'_, D> {
     ) -> Result<(), Unavailable> {
         let (shared, key) = (self.visit.shared, keys_of(&[(payer, PaymentName::Id(id))])[0]);
         let retained = shared.catalog.read().retained_with_ids();
-        let filter = shared.id_filter.read();
-        let suspects = RangeInclusiveSet::from_iter(
-            filter.matches(key).chain(filter.uncovered(&above(since, &retained))),
-        );
-        drop(filter);
+        let (suspects, bytes) = shared.suspects(key, &retained, since);
+        self.scanned_bytes += bytes;
 
         let Bookmark { next: start, mut missing } = mem::take(&mut self.start);
         let cost_max = self.cost().saturating_add(self.search_bytes_max);
@@ -249,10 +246,6 @@ impl<D: Disk> Finder<'_, D> {
     }
 }
 
-fn above(since: Height, heights: &RangeInclusive<u64>) -> RangeInclusive<u64> {
-    since.0.saturating_add(1).max(*heights.start())..=*heights.end()
-}
-
 fn offer_ends_of(payee: MemberId, decoded: &Decoded) -> OfferEnds {
     let (height, events) = (decoded.block.executed.header.height, &decoded.block.executed.events);
     let own = events.iter().filter(|it| it.payee == payee).filter_map(|it| match it.kind {
@@ -275,7 +268,7 @@ fn attempts_of(payer: MemberId, decoded: &Decoded) -> AttemptsById {
 }
 
 impl<D: Disk> HistoryReader<D> {
-    /// Rules out those of a payer's ids that the filters can. It never waits for the disk. `since` is as for
+    /// Rules out those of a payer's ids that memory can. It never waits for the disk. `since` is as for
     /// [`Finder::is_id_used`].
     pub fn screen_ids(
         &self,
@@ -285,12 +278,14 @@ impl<D: Disk> HistoryReader<D> {
     ) -> Screening {
         let keys = keys_of(&Vec::from_iter(ids.map(|id| (payer, PaymentName::Id(id)))));
         let retained = self.shared.catalog.read().retained_with_ids();
-        let filter = self.shared.id_filter.read();
-        let is_covered = filter.uncovered(&above(since, &retained)).is_empty();
-        Screening {
-            absent_through: Height(*retained.end()),
-            doubtful: if is_covered { filter.suspects(&keys) } else { (0..keys.len()).collect() },
-        }
+        let doubtful = self.shared.id_index.read().screen(&keys, &retained, since);
+        Screening { absent_through: Height(*retained.end()), doubtful }
+    }
+
+    /// Has the disk fetch, all at once, what the searches for these ids will read first.
+    pub fn prefetch_ids(&self, payer: MemberId, ids: impl Iterator<Item = PaymentId>) {
+        let keys = keys_of(&Vec::from_iter(ids.map(|id| (payer, PaymentName::Id(id)))));
+        keys.into_iter().for_each(|key| self.shared.prefetch_id(key));
     }
 
     /// The last height that is past retention and can have a payment id, or zero.
@@ -303,16 +298,14 @@ impl<D: Disk> HistoryReader<D> {
         self.shared.catalog.read().has_ledger_forgotten_ids
     }
 
-    /// Whether the filters have yet to be given some blocks that their budget has room for.
+    /// Whether the index of payment ids is still being loaded after a start. Until then each id takes many reads.
     pub fn is_loading_ids(&self) -> bool {
-        let retained = self.shared.catalog.read().retained_with_ids();
-        let filter = self.shared.id_filter.read();
-        !filter.uncovered(&above(filter.dropped_through(), &retained)).is_empty()
+        self.shared.id_index.read().is_loading
     }
 
-    /// The memory that the filters of payment ids take.
-    pub fn id_filter_bytes(&self) -> usize {
-        self.shared.id_filter.read().bytes()
+    /// The memory that the index of payment ids takes.
+    pub fn id_index_bytes(&self) -> usize {
+        self.shared.id_index.read().memory_bytes()
     }
 
     /// One page of the places that are about these payments, in the order of the log.

@@ -5,7 +5,6 @@ use std::io;
 use kestrel_types::{FinalBlock, Header, RulesSet};
 
 use super::scrub::repair_at_once;
-use crate::history::index::ids::keys_in;
 use crate::{
     Disk, File,
     history::{
@@ -56,12 +55,12 @@ impl<D: Disk> History<D> {
                         serial,
                         head.salt,
                         &block.executed,
-                        &keys_in(&block.executed),
+                        &self.index_ids(&block.executed),
                         *at,
                     ));
                 }
                 (Some(segment), _) if is_next && segment.summary.adjoins(height) => {
-                    segment.extend(&block.executed, &keys_in(&block.executed), *at);
+                    segment.extend(&block.executed, &self.index_ids(&block.executed), *at);
                 }
                 _ => break,
             }

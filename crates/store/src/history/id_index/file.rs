@@ -1,0 +1,255 @@
+//! The file of one slice: its entries, sorted, in pages that are each one read of the disk.
+//!
+//! ```text
+//! history-ids-DEPTH-NUMBER
+//! ┌───────────┬─────────────────────────────┬──────────────┬──────────────┬──────────────────────┐
+//! │ page, ... │ frame("KSTL-IDS", v., Head) │ frame fences │ frame filter │ u64: number of pages │
+//! └───────────┴─────────────────────────────┴──────────────┴──────────────┴──────────────────────┘
+//! page = 511 u64 entries, u64 checksum        the last entry of the last page is repeated to fill it
+//! ```
+//!
+//! Numbers are little-endian. A *fence* is the first entry of a page. A file gets its name once it is synced, in
+//! place of the slice's last one. A crash leaves either, and each says what it covers.
+
+use std::{
+    io,
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    coverage::Coverage,
+    entry::{Key, Layout},
+    filter::Filter,
+};
+use crate::{
+    Disk, File, frame,
+    history::files::{Appender, damaged, is_damage},
+    version::Format,
+};
+
+pub(super) const PREFIX: &str = "history-ids-";
+const FORMAT: Format = Format { kind: *b"KSTL-IDS", version: 1 };
+pub(in crate::history) const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_ENTRIES: usize = PAGE_BYTES / 8 - 1;
+
+/// The keys that begin with `depth` given bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Prefix {
+    pub(super) depth: u32,
+    pub(super) number: u64,
+}
+
+impl Prefix {
+    pub(super) fn first_entry(self) -> u64 {
+        self.number << (u64::BITS - self.depth)
+    }
+
+    pub(super) fn last_entry(self) -> u64 {
+        self.first_entry() | u64::MAX >> self.depth
+    }
+
+    pub(super) fn halves(self) -> [Self; 2] {
+        [0, 1].map(|bit| Self { depth: self.depth + 1, number: 2 * self.number + bit })
+    }
+
+    pub(super) fn file(self) -> String {
+        format!("{PREFIX}{:02}-{:06}", self.depth, self.number)
+    }
+
+    pub(super) fn draft_file(self) -> String {
+        format!("{}.draft", self.file())
+    }
+
+    pub(super) fn of_file(name: &str) -> Option<Self> {
+        let (depth, number) = name.strip_prefix(PREFIX)?.split_once('-')?;
+        let prefix = Self { depth: depth.parse().ok()?, number: number.parse().ok()? };
+        ((1..=super::DEPTH_MAX).contains(&prefix.depth) && prefix.number >> prefix.depth == 0)
+            .then_some(prefix)
+    }
+}
+
+/// Tells one file from all others, and so from the one that replaces it while a reader is on its way.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub(super) layout: Layout,
+    pub(super) prefix: Prefix,
+    /// Counts the files that this history has written.
+    pub(super) generation: u64,
+}
+
+impl Identity {
+    fn salt(&self, page: usize) -> u64 {
+        self.layout.secret ^ self.generation.rotate_left(24) ^ page as u64
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    identity: Identity,
+    entries: u64,
+    probes: u32,
+    coverage: Coverage,
+}
+
+/// What is kept in memory of a file.
+pub(super) struct SliceFile {
+    pub(super) identity: Identity,
+    pub(super) entries: usize,
+    fences: Vec<u64>,
+    pub(super) filter: Filter,
+    /// Set by whoever could not read it. The writer then makes the slice again.
+    pub(super) is_damaged: AtomicBool,
+}
+
+fn words(bytes: &[u8]) -> impl Iterator<Item = u64> {
+    bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word))
+}
+
+impl SliceFile {
+    /// Reads all but the pages.
+    pub(super) fn open(disk: &impl Disk, prefix: Prefix) -> io::Result<(Self, Coverage)> {
+        let (name, mut count) = (prefix.file(), [0; 8]);
+        let file = disk.open(&name)?;
+        let end = file.size()?.checked_sub(8).ok_or_else(damaged)?;
+        file.read_at(end, &mut count)?;
+        let pages = u64::from_le_bytes(count);
+        let start =
+            pages.checked_mul(PAGE_BYTES as u64).filter(|it| *it < end).ok_or_else(damaged)?;
+        let bytes = file.read_vec(start, (end - start) as usize)?;
+        let (head, rest) = frame::split(&bytes, 0).ok_or_else(damaged)?;
+        let Head { identity, entries, probes, coverage } = FORMAT.decode(&name, head)?;
+        let (fences, rest) = frame::split(rest, identity.salt(0)).ok_or_else(damaged)?;
+        let (filter, _) = frame::split(rest, identity.salt(1)).ok_or_else(damaged)?;
+        let is_consistent = identity.prefix == prefix
+            && fences.len() as u64 == 8 * pages
+            && entries.div_ceil(PAGE_ENTRIES as u64) == pages;
+        let (fences, filter) = (words(fences).collect(), Filter { bytes: filter.to_vec(), probes });
+        let file =
+            Self { identity, entries: entries as usize, fences, filter, is_damaged: false.into() };
+        is_consistent.then_some((file, coverage)).ok_or_else(damaged)
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        size_of_val(&self.fences[..]) + self.filter.bytes.len()
+    }
+
+    pub(super) fn pages(&self) -> usize {
+        self.fences.len()
+    }
+
+    /// The pages that can have this key. That is one, unless its entries straddle two.
+    pub(super) fn pages_of(&self, key: Key) -> Range<usize> {
+        let first = self.fences.partition_point(|fence| *fence < key.0);
+        let more = self.fences[first..].iter().take_while(|it| **it <= key.last_entry()).count();
+        first.saturating_sub(1)..first + more
+    }
+
+    pub(super) fn prefetch(&self, disk: &impl Disk, pages: Range<usize>) {
+        if let Ok(file) = disk.open(&self.identity.prefix.file()) {
+            file.prefetch((pages.start * PAGE_BYTES) as u64..(pages.end * PAGE_BYTES) as u64);
+        }
+    }
+
+    /// The entries of these pages, in one read.
+    pub(super) fn read(&self, disk: &impl Disk, pages: Range<usize>) -> io::Result<Vec<u64>> {
+        let mark = |_: &io::Error| self.is_damaged.store(true, Ordering::Relaxed);
+        // A process that has run out of descriptors has learnt nothing of the file.
+        let file = disk.open(&self.identity.prefix.file());
+        let file = file.inspect_err(|error| _ = is_damage(error).then(|| mark(error)))?;
+        let bytes = file.read_vec((pages.start * PAGE_BYTES) as u64, pages.len() * PAGE_BYTES);
+        let mut entries = Vec::with_capacity(pages.len() * PAGE_ENTRIES);
+        for (nth, page) in pages.zip(bytes.inspect_err(mark)?.chunks(PAGE_BYTES)) {
+            let (payload, stated) = page.split_at(8 * PAGE_ENTRIES);
+            if stated != u64::from(frame::checksum(self.identity.salt(nth), payload)).to_le_bytes()
+            {
+                return Err(damaged()).inspect_err(mark);
+            }
+            entries.extend(words(payload));
+        }
+        Ok(entries)
+    }
+}
+
+/// A file that is being written.
+pub(super) struct SliceDraft<F> {
+    pub(super) written: SliceFile,
+    file: Appender<F>,
+    /// What follows the end of the file. It begins with a page.
+    buffer: Vec<u8>,
+    last: Option<u64>,
+}
+
+impl<F: File> SliceDraft<F> {
+    pub(super) fn create(
+        disk: &impl Disk<File = F>,
+        identity: Identity,
+        filter: Filter,
+    ) -> io::Result<Self> {
+        let file = Appender::new(disk.create(&identity.prefix.draft_file())?, 0);
+        let written = SliceFile {
+            identity,
+            entries: 0,
+            fences: Vec::new(),
+            filter,
+            is_damaged: false.into(),
+        };
+        Ok(Self { written, file, buffer: Vec::new(), last: None })
+    }
+
+    /// Adds an entry that is not less than any so far, unless it is there.
+    #[inline]
+    pub(super) fn push(&mut self, entry: u64) {
+        if self.last.replace(entry) == Some(entry) {
+            return;
+        }
+        if self.buffer.len().is_multiple_of(PAGE_BYTES) {
+            self.written.fences.push(entry);
+        }
+        self.written.entries += 1;
+        self.written.filter.insert(Key::of_entry(entry));
+        self.put(entry);
+    }
+
+    #[inline]
+    fn put(&mut self, entry: u64) {
+        self.buffer.extend_from_slice(&entry.to_le_bytes());
+        if self.buffer.len() % PAGE_BYTES == 8 * PAGE_ENTRIES {
+            let payload = &self.buffer[self.buffer.len() - 8 * PAGE_ENTRIES..];
+            let checksum =
+                frame::checksum(self.written.identity.salt(self.written.pages() - 1), payload);
+            self.buffer.extend_from_slice(&u64::from(checksum).to_le_bytes());
+        }
+    }
+
+    /// Writes the pages that are full.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        let end = self.buffer.len() - self.buffer.len() % PAGE_BYTES;
+        if end > 0 {
+            self.file.append(&self.buffer[..end])?;
+            self.buffer.drain(..end);
+        }
+        Ok(())
+    }
+
+    /// Writes the rest, and syncs the file. It keeps the name of a draft.
+    pub(super) fn finish(mut self, coverage: Coverage) -> io::Result<SliceFile> {
+        while !self.buffer.len().is_multiple_of(PAGE_BYTES) {
+            self.put(self.last.unwrap_or_default());
+        }
+        self.written.fences.shrink_to_fit();
+        let SliceFile { identity, entries, ref fences, ref filter, .. } = self.written;
+        let head = Head { identity, entries: entries as u64, probes: filter.probes, coverage };
+        self.buffer.extend(FORMAT.encode(&head));
+        frame::append_with(&mut self.buffer, identity.salt(0), |bytes| {
+            bytes.extend(fences.iter().flat_map(|fence| fence.to_le_bytes()));
+        });
+        frame::append_with(&mut self.buffer, identity.salt(1), |bytes| bytes.extend(&filter.bytes));
+        self.buffer.extend((fences.len() as u64).to_le_bytes());
+        self.file.append(&self.buffer)?;
+        self.file.sync()?;
+        Ok(self.written)
+    }
+}

@@ -1,0 +1,220 @@
+//! The writer's side of the index: opening it, adding to it, and deciding when to sweep and to load.
+//!
+//! The index holds nothing that cannot be made again, so no failure in its files stops the history.
+
+use std::{collections::BTreeSet, io, sync::atomic::Ordering};
+
+use kestrel_types::Height;
+use rangemap::RangeInclusiveSet;
+
+use super::{
+    IdIndex, Slice,
+    coverage::heights,
+    entry::Layout,
+    file::{PREFIX, Prefix, SliceFile},
+    load::Loader,
+    sweep::{STEP_ENTRIES, Sweep},
+};
+use crate::{
+    Disk,
+    history::{
+        Salt,
+        catalog::Catalog,
+        index::{ids::is_id, mentions::Posting},
+        shared::Shared,
+    },
+};
+
+/// Sweeping begins once one entry is pending for this many in the files. Each entry is then written half as many times.
+const STORED_PER_PENDING: usize = 16;
+/// It also begins once this many are pending. They take about 14 bytes each, and a start loads them again.
+const PENDING_MAX: usize = 48 << 20;
+/// Gateways wait while entries are added, so the lock is given up after this many.
+const INSERTS_PER_LOCK: usize = 512;
+
+pub(in crate::history) struct Keeper<D: Disk> {
+    loader: Loader,
+    sweep: Option<Sweep<D::File>>,
+    /// How many entries all tables have, and all files.
+    pending: usize,
+    stored: usize,
+    /// After a failure, no sweep begins until this many are pending.
+    retry_at: usize,
+    /// How many entries are to be swept for those that were appended.
+    owed: usize,
+    next_generation: u64,
+}
+
+fn held(catalog: &Catalog) -> RangeInclusiveSet<u64> {
+    catalog.segments_from(Height(0)).map(|it| heights(&it.summary)).collect()
+}
+
+impl<D: Disk> Keeper<D> {
+    /// Takes up the files that are of use to the segments in the catalog, and removes the others.
+    pub(in crate::history) fn open(shared: &Shared<D>, salt: Salt) -> io::Result<Self> {
+        let (layout, catalog) = (Layout::new(salt, &shared.options), shared.catalog.read());
+        let mut unused = BTreeSet::from_iter(shared.disk.list()?);
+        unused.retain(|name| name.starts_with(PREFIX));
+        let found = unused.iter().filter_map(|name| Prefix::of_file(name));
+        let found = BTreeSet::from_iter(found.map(|it| (it.first_entry(), it.depth)));
+        let mut by_serial = Vec::from_iter(catalog.segments_from(Height(0)).map(|it| &it.summary));
+        by_serial.sort_unstable_by_key(|it| std::cmp::Reverse(it.serial));
+
+        let (known, mut slices) = (held(&catalog), Vec::new());
+        let mut prefixes = Vec::from_iter(IdIndex::first_prefixes().rev());
+        while let Some(prefix) = prefixes.pop() {
+            // A split removes the whole only once both halves are durable.
+            let opened =
+                unused.contains(&prefix.file()).then(|| SliceFile::open(&shared.disk, prefix));
+            let opened = opened.and_then(Result::ok).filter(|it| it.0.identity.layout == layout);
+            let mut deeper =
+                found.range((prefix.first_entry(), prefix.depth + 1)..=(prefix.last_entry(), 0));
+            let mut lacking = known.clone();
+            if let Some((file, coverage)) = opened {
+                coverage.verify(&catalog, &by_serial).into_iter().for_each(|it| lacking.remove(it));
+                unused.remove(&prefix.file());
+                slices.push(Slice::new(prefix, Some(file), lacking));
+            } else if deeper.next().is_some() {
+                prefixes.extend(prefix.halves().into_iter().rev());
+            } else {
+                slices.push(Slice::new(prefix, None, lacking));
+            }
+        }
+        drop(catalog);
+        unused.iter().for_each(|name| _ = shared.disk.remove(name));
+
+        let generations =
+            slices.iter().filter_map(|it| Some(it.file.as_ref()?.identity.generation));
+        let keeper = Self {
+            loader: Loader::new(&slices),
+            stored: slices.iter().map(Slice::stored_entries).sum(),
+            next_generation: generations.max().map_or(0, |last| last.saturating_add(1)),
+            sweep: None,
+            pending: 0,
+            retry_at: 0,
+            owed: 0,
+        };
+        *shared.id_index.write() = IdIndex::new(layout, slices, known);
+        Ok(keeper)
+    }
+
+    /// Adds the ids among a block's keys, and sweeps in proportion. The catalog must not list the block before this.
+    pub(in crate::history) fn add(&mut self, shared: &Shared<D>, keys: &[Posting], height: Height) {
+        let ids = Vec::from_iter(keys.iter().filter(|key| is_id(key)).map(|key| (*key, height)));
+        self.insert(shared, &ids, |_, _| true);
+        shared.id_index.write().known.insert(height.0..=height.0);
+        if self.is_due(shared) {
+            // This is twice the pace that keeps up, whether or not anybody calls `tend`.
+            self.owed += ids.len() * (2 + self.stored / self.pending);
+            let step = STEP_ENTRIES.min(shared.options.id_slice_entries);
+            while self.owed >= step && self.sweep_step(shared) {}
+        } else {
+            self.owed = 0;
+        }
+    }
+
+    fn insert(
+        &mut self,
+        shared: &Shared<D>,
+        ids: &[(Posting, Height)],
+        is_wanted: impl Fn(&Slice, Height) -> bool,
+    ) {
+        for ids in ids.chunks(INSERTS_PER_LOCK) {
+            let mut index = shared.id_index.write();
+            for &(id, height) in ids {
+                let entry = index.layout.entry(index.layout.key(id), height);
+                let position = index.position(entry);
+                let slice = &mut index.slices[position];
+                if is_wanted(slice, height) {
+                    self.pending += usize::from(slice.insert(entry));
+                    if let Some(sweep) = self.sweep.as_mut().filter(|it| it.position == position) {
+                        sweep.arrivals.push(entry);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Forgets the heights that the history no longer holds, since other blocks may take them.
+    pub(in crate::history) fn forget_missing(shared: &Shared<D>) {
+        let held = held(&shared.catalog.read());
+        shared.id_index.write().known = held;
+    }
+
+    /// Does a step of whatever is due, and says whether more is.
+    pub(in crate::history) fn tend(&mut self, shared: &Shared<D>) -> bool {
+        if shared.has_damaged_ids.swap(false, Ordering::Acquire) {
+            self.discard_damaged(shared);
+        }
+        if self.sweep_step(shared) {
+            return true;
+        }
+        let step = self.loader.read(shared);
+        self.insert(shared, &step.ids, |slice, height| slice.lacking.contains(&height.0));
+        self.loader.finish(shared, &step) || self.is_due(shared)
+    }
+
+    fn discard_damaged(&mut self, shared: &Shared<D>) {
+        let mut index = shared.id_index.write();
+        let (known, mut discarded) = (index.known.clone(), Vec::new());
+        for slice in &mut index.slices {
+            if let Some(file) = slice.file.take_if(|it| it.is_damaged.load(Ordering::Relaxed)) {
+                slice.lacking.clone_from(&known);
+                discarded.push(file);
+            }
+        }
+        if discarded.is_empty() {
+            return;
+        }
+        self.loader = Loader::new(&index.slices);
+        drop(index);
+        self.abandon_sweep(shared);
+        for file in discarded {
+            let name = file.identity.prefix.file();
+            tracing::warn!(name, "making a damaged file of the index of payment ids again");
+            self.stored -= file.entries;
+            _ = shared.disk.remove(&name);
+        }
+    }
+
+    fn is_due(&self, shared: &Shared<D>) -> bool {
+        let limit = (self.stored / STORED_PER_PENDING).min(PENDING_MAX);
+        self.pending > limit.max(shared.options.id_slice_entries / 2).max(self.retry_at)
+    }
+
+    /// Says whether there was a step to take.
+    fn sweep_step(&mut self, shared: &Shared<D>) -> bool {
+        if self.sweep.is_none() && !self.is_due(shared) {
+            return false;
+        }
+        if let Err(error) = self.try_sweep_step(shared) {
+            tracing::warn!(%error, "cannot rewrite a file of the index of payment ids");
+            self.abandon_sweep(shared);
+            self.retry_at = self.pending + self.pending / STORED_PER_PENDING;
+            self.discard_damaged(shared);
+        }
+        true
+    }
+
+    fn try_sweep_step(&mut self, shared: &Shared<D>) -> io::Result<()> {
+        let Some(sweep) = &mut self.sweep else {
+            self.sweep = Some(Sweep::begin(shared, &mut self.next_generation));
+            return Ok(());
+        };
+        self.owed = self.owed.saturating_sub(sweep.step(shared)?);
+        if sweep.is_written() {
+            let _replaced = sweep.publish(shared)?;
+            let index = shared.id_index.read();
+            self.pending = index.slices.iter().map(|it| it.pending.len()).sum();
+            self.stored = index.slices.iter().map(Slice::stored_entries).sum();
+            (self.sweep, self.retry_at) = (None, 0);
+        }
+        Ok(())
+    }
+
+    fn abandon_sweep(&mut self, shared: &Shared<D>) {
+        if let Some(sweep) = self.sweep.take() {
+            sweep.remove_drafts(&shared.disk);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! The index of all retained payment ids, by which a new id is known to be new with at most one read.
+//!
+//! An id's hash chooses a *slice*. A slice has a sorted [file] of [entries](entry), a [filter] over that file, and a
+//! hash table of the entries that are *pending*, having come since. The [sweep] rewrites one file after another,
+//! merges the pending entries in and drops the expired ones. A slice that grows too large is split, and a small
+//! ledger has no files at all.
+//!
+//! The index only says at which heights to look. The segments' own indexes and the blocks decide, so an entry too many
+//! is harmless, and wherever the index cannot say they are searched without it. It is [loaded](load) from them too:
+//! the pending entries after a start, and everything that no file [covers](coverage).
+
+mod coverage;
+mod entry;
+mod file;
+mod filter;
+mod keeper;
+mod load;
+mod sweep;
+mod synthetic;
+
+use std::{
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering},
+};
+
+use hashbrown::HashTable;
+use kestrel_types::Height;
+use rangemap::RangeInclusiveSet;
+
+pub(super) use self::keeper::Keeper;
+pub use self::synthetic::SyntheticIds;
+use self::{
+    entry::{Key, Layout},
+    file::{PAGE_BYTES, Prefix, SliceFile},
+};
+use super::{index::mentions::Posting, shared::Shared};
+use crate::Disk;
+
+/// A new index has two to this power of slices, so that no table is large when it has to grow.
+const DEPTH_MIN: u32 = 4;
+const DEPTH_MAX: u32 = 19;
+
+struct Slice {
+    prefix: Prefix,
+    file: Option<Arc<SliceFile>>,
+    pending: HashTable<u64>,
+    /// The known heights whose ids may not all be in the file or the table yet.
+    lacking: RangeInclusiveSet<u64>,
+}
+
+impl Slice {
+    fn new(prefix: Prefix, file: Option<SliceFile>, lacking: RangeInclusiveSet<u64>) -> Self {
+        Self { prefix, file: file.map(Arc::new), pending: HashTable::new(), lacking }
+    }
+
+    /// Says whether the entry is new to the table.
+    #[inline]
+    fn insert(&mut self, entry: u64) -> bool {
+        let hash = |entry: &u64| Key::of_entry(*entry).spread().rotate_left(32);
+        let count = self.pending.len();
+        self.pending.entry(hash(&entry), |it| *it == entry, hash).or_insert(entry);
+        self.pending.len() > count
+    }
+
+    #[inline]
+    fn pending_of(&self, key: Key) -> impl Iterator<Item = u64> {
+        let near = self.pending.iter_hash(key.spread().rotate_left(32)).copied();
+        near.filter(move |entry| Key::of_entry(*entry) == key)
+    }
+
+    /// The file, unless its filter rules the key out.
+    #[inline]
+    fn file_with(&self, key: Key) -> Option<&Arc<SliceFile>> {
+        self.file.as_ref().filter(|file| file.filter.may_hold(key))
+    }
+
+    fn stored_entries(&self) -> usize {
+        self.file.as_ref().map_or(0, |file| file.entries)
+    }
+}
+
+/// What readers see of the index.
+pub(super) struct IdIndex {
+    layout: Layout,
+    /// In the order of their keys. Together they have every key once.
+    slices: Vec<Slice>,
+    /// The position of the slice for each prefix of the greatest depth.
+    directory: Vec<u32>,
+    /// The heights whose ids each slice has or lacks. They include all that the history holds.
+    known: RangeInclusiveSet<u64>,
+    /// Whether the loader has yet to finish its first pass.
+    pub(super) is_loading: bool,
+}
+
+impl Default for IdIndex {
+    fn default() -> Self {
+        let slices =
+            Self::first_prefixes().map(|it| Slice::new(it, None, RangeInclusiveSet::new()));
+        Self::new(Layout::default(), slices.collect(), RangeInclusiveSet::new())
+    }
+}
+
+impl IdIndex {
+    fn first_prefixes() -> impl DoubleEndedIterator<Item = Prefix> {
+        (0..1 << DEPTH_MIN).map(|number| Prefix { depth: DEPTH_MIN, number })
+    }
+
+    fn new(layout: Layout, slices: Vec<Slice>, known: RangeInclusiveSet<u64>) -> Self {
+        let mut index = Self { layout, slices, directory: Vec::new(), known, is_loading: true };
+        index.list_slices();
+        index
+    }
+
+    fn list_slices(&mut self) {
+        let depth = self.slices.iter().map(|it| it.prefix.depth).fold(DEPTH_MIN, u32::max);
+        let places = self.slices.iter().zip(0..).flat_map(|(slice, position)| {
+            std::iter::repeat_n(position, 1 << (depth - slice.prefix.depth))
+        });
+        self.directory = places.collect();
+    }
+
+    #[inline]
+    fn position(&self, entry: u64) -> usize {
+        self.directory[(entry >> (u64::BITS - self.directory.len().ilog2())) as usize] as usize
+    }
+
+    #[inline]
+    fn slice(&self, key: Key) -> &Slice {
+        &self.slices[self.position(key.0)]
+    }
+
+    /// Those of the `retained` heights above `since` that the history has never shown to the index.
+    fn unknown(&self, retained: &RangeInclusive<u64>, since: Height) -> Vec<RangeInclusive<u64>> {
+        let heights = since.0.saturating_add(1).max(*retained.start())..=*retained.end();
+        if heights.is_empty() { Vec::new() } else { self.known.gaps(&heights).collect() }
+    }
+
+    /// The positions of the ids that memory alone cannot rule out, rising. See [`Shared::suspects`].
+    pub(super) fn screen(
+        &self,
+        ids: &[Posting],
+        retained: &RangeInclusive<u64>,
+        since: Height,
+    ) -> Vec<usize> {
+        let has_gap = !self.unknown(retained, since).is_empty();
+        let is_doubtful = |nth: &usize| {
+            let key = self.layout.key(ids[*nth]);
+            let slice = self.slice(key);
+            slice.file_with(key).is_some()
+                | slice.pending_of(key).next().is_some()
+                | slice.lacking.last().is_some_and(|it| it.end() >= retained.start())
+        };
+        (0..ids.len()).filter(|nth| has_gap || is_doubtful(nth)).collect()
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        let of_file = |slice: &Slice| slice.file.as_ref().map_or(0, |file| file.memory_bytes());
+        self.slices.iter().map(|it| of_file(it) + it.pending.allocation_size()).sum()
+    }
+}
+
+impl<D: Disk> Shared<D> {
+    /// The `retained` heights at which a block may mention this id, and the bytes that were read to say so. Missing
+    /// blocks of which the index knows nothing are included only above `since`.
+    pub(super) fn suspects(
+        &self,
+        id: Posting,
+        retained: &RangeInclusive<u64>,
+        since: Height,
+    ) -> (RangeInclusiveSet<u64>, usize) {
+        let index = self.id_index.read();
+        let (layout, key) = (index.layout, index.layout.key(id));
+        let slice = index.slice(key);
+        let mut suspects = slice.lacking.clone();
+        suspects.extend(index.unknown(retained, since));
+        let (mut entries, file) =
+            (Vec::from_iter(slice.pending_of(key)), slice.file_with(key).cloned());
+        drop(index);
+
+        let mut bytes = 0;
+        if let Some(file) = file {
+            let pages = file.pages_of(key);
+            bytes = pages.len() * PAGE_BYTES;
+            match file.read(&self.disk, pages) {
+                Ok(read) => entries.extend(read.into_iter().filter(|it| Key::of_entry(*it) == key)),
+                Err(_) => {
+                    self.has_damaged_ids.store(true, Ordering::Release);
+                    suspects.insert(0..=*retained.end());
+                }
+            }
+        }
+        suspects.extend(entries.into_iter().flat_map(|entry| layout.spans(entry, retained)));
+        suspects.remove(0..=retained.start().saturating_sub(1));
+        (suspects, bytes)
+    }
+
+    /// Asks the disk for the page that [`Shared::suspects`] would read.
+    pub(super) fn prefetch_id(&self, id: Posting) {
+        let index = self.id_index.read();
+        let key = index.layout.key(id);
+        let file = index.slice(key).file_with(key).cloned();
+        drop(index);
+        if let Some(file) = file {
+            file.prefetch(&self.disk, file.pages_of(key));
+        }
+    }
+}

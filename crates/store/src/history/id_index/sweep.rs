@@ -1,0 +1,145 @@
+//! Rewrites the slice whose file is oldest, a step at a time. Readers use the old file and table until the end.
+
+use std::{io, mem, ops::RangeInclusive, sync::Arc};
+
+use super::{
+    DEPTH_MAX, Slice,
+    coverage::Coverage,
+    file::{Identity, PAGE_ENTRIES, Prefix, SliceDraft, SliceFile},
+    filter::Filter,
+};
+use crate::{Disk, File, history::shared::Shared};
+
+const STEP_PAGES: usize = 128;
+/// How many entries a step takes from the file: under a millisecond's work.
+pub(super) const STEP_ENTRIES: usize = STEP_PAGES * PAGE_ENTRIES;
+
+pub(super) struct Sweep<F> {
+    /// That of the slice. Only a sweep changes positions.
+    pub(super) position: usize,
+    /// The entries that the slice has been given since the sweep began.
+    pub(super) arrivals: Vec<u64>,
+    prefix: Prefix,
+    old: Option<Arc<SliceFile>>,
+    next_page: usize,
+    /// What was pending when it began and is not written yet, the greatest first.
+    pending: Vec<u64>,
+    /// An entry is dropped if it can stand for none of these heights.
+    kept: RangeInclusive<u64>,
+    coverage: Coverage,
+    /// The files that it makes: one, or two if the slice is split.
+    parts: Vec<Identity>,
+    part_entries: usize,
+    drafts: Vec<SliceDraft<F>>,
+}
+
+impl<F: File> Sweep<F> {
+    pub(super) fn begin(shared: &Shared<impl Disk>, next_generation: &mut u64) -> Self {
+        let deleted = shared.catalog.read().deleted_through;
+        // Should those heights be retained again, the index must not pass for knowing their ids.
+        shared.id_index.write().known.remove(0..=deleted.0);
+        let (catalog, index) = (shared.catalog.read(), shared.id_index.read());
+        let age = |slice: &Slice| slice.file.as_ref().map(|file| file.identity.generation);
+        let oldest = index.slices.iter().enumerate().min_by_key(|(_, slice)| age(slice));
+        let (position, slice) = oldest.expect("there are always slices");
+        let (prefix, entries) = (slice.prefix, slice.stored_entries() + slice.pending.len());
+        let is_split = entries > shared.options.id_slice_entries && prefix.depth < DEPTH_MAX;
+        let prefixes = if is_split { prefix.halves().to_vec() } else { vec![prefix] };
+        let parts = Vec::from_iter(prefixes.into_iter().map(|prefix| {
+            *next_generation += 1;
+            Identity { layout: index.layout, prefix, generation: *next_generation - 1 }
+        }));
+        let mut pending = Vec::from_iter(slice.pending.iter().copied());
+        pending.sort_unstable_by(|one, other| other.cmp(one));
+        Self {
+            position,
+            arrivals: Vec::new(),
+            prefix,
+            old: slice.file.clone(),
+            next_page: 0,
+            pending,
+            kept: deleted.next().0..=index.known.last().map_or(0, |it| *it.end()),
+            coverage: Coverage::of(&catalog, &slice.lacking),
+            part_entries: entries / parts.len(),
+            parts,
+            drafts: Vec::new(),
+        }
+    }
+
+    /// Merges some pages with what is pending among them, and says about how many entries that was.
+    pub(super) fn step(&mut self, shared: &Shared<impl Disk<File = F>>) -> io::Result<usize> {
+        for &identity in &self.parts[self.drafts.len()..] {
+            let bytes_max = shared.options.id_filter_bytes_max >> identity.prefix.depth;
+            let filter = Filter::new(self.part_entries, bytes_max);
+            self.drafts.push(SliceDraft::create(&shared.disk, identity, filter)?);
+        }
+        let (pages, left) = (self.old_pages(), self.entries_left());
+        if let Some(old) = self.old.as_ref().filter(|_| self.next_page < pages) {
+            let end = pages.min(self.next_page + STEP_PAGES);
+            for stored in old.read(&shared.disk, mem::replace(&mut self.next_page, end)..end)? {
+                while let Some(pending) = self.pending.pop_if(|it| *it < stored) {
+                    self.write(pending);
+                }
+                self.write(stored);
+            }
+        } else {
+            let start = self.pending.len().saturating_sub(STEP_ENTRIES);
+            self.pending.split_off(start).into_iter().rev().for_each(|entry| self.write(entry));
+        }
+        self.drafts.iter_mut().try_for_each(SliceDraft::flush)?;
+        Ok(left - self.entries_left())
+    }
+
+    pub(super) fn is_written(&self) -> bool {
+        self.entries_left() == 0
+    }
+
+    fn old_pages(&self) -> usize {
+        self.old.as_ref().map_or(0, |old| old.pages())
+    }
+
+    fn entries_left(&self) -> usize {
+        (self.old_pages() - self.next_page) * PAGE_ENTRIES + self.pending.len()
+    }
+
+    #[inline]
+    fn part_of(&self, entry: u64) -> usize {
+        usize::from(entry > self.parts[0].prefix.last_entry())
+    }
+
+    #[inline]
+    fn write(&mut self, entry: u64) {
+        if self.parts[0].layout.spans(entry, &self.kept).next().is_some() {
+            let part = self.part_of(entry);
+            self.drafts[part].push(entry);
+        }
+    }
+
+    /// Puts the new files in place of the old. Returns the old slice, so that it is freed outside the lock.
+    pub(super) fn publish(&mut self, shared: &Shared<impl Disk>) -> io::Result<Vec<Slice>> {
+        let (disk, mut slices) = (&shared.disk, Vec::new());
+        let lacking = shared.id_index.read().slices[self.position].lacking.clone();
+        for draft in mem::take(&mut self.drafts) {
+            let file = draft.finish(self.coverage.clone())?;
+            slices.push(Slice::new(file.identity.prefix, Some(file), lacking.clone()));
+        }
+        self.arrivals.iter().for_each(|entry| _ = slices[self.part_of(*entry)].insert(*entry));
+        slices.iter().try_for_each(|it| disk.rename(&it.prefix.draft_file(), &it.prefix.file()))?;
+        let is_split = slices.len() > 1;
+        if is_split {
+            disk.sync()?;
+        }
+        let mut index = shared.id_index.write();
+        let replaced = index.slices.splice(self.position..=self.position, slices).collect();
+        if is_split {
+            index.list_slices();
+            drop(index);
+            _ = disk.remove(&self.prefix.file());
+        }
+        Ok(replaced)
+    }
+
+    pub(super) fn remove_drafts(self, disk: &impl Disk) {
+        self.parts.iter().for_each(|part| _ = disk.remove(&part.prefix.draft_file()));
+    }
+}

@@ -1,0 +1,68 @@
+//! Files of the index with made-up entries, so that a benchmark can start with an old ledger's index.
+//!
+//! They cover no segment and name the first heights, whose blocks show each hit to be false. No replica calls this.
+
+use std::io;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{
+    DEPTH_MAX, DEPTH_MIN,
+    coverage::Coverage,
+    entry::{Key, Layout},
+    file::{Identity, Prefix, SliceDraft},
+    filter::Filter,
+    sweep::STEP_ENTRIES,
+};
+use crate::{
+    Disk, File,
+    history::{HistoryOptions, Salt},
+};
+
+/// The index of this many ids, for a history that [`History::open`](crate::History::open) has started.
+pub struct SyntheticIds {
+    options: HistoryOptions,
+    ids: u64,
+    depth: u32,
+}
+
+impl SyntheticIds {
+    /// It has as many slices as a real index of that size.
+    pub fn new(ids: u64, options: HistoryOptions) -> Self {
+        let fits = |depth: &u32| ids >> depth <= options.id_slice_entries as u64;
+        Self { options, ids, depth: (DEPTH_MIN..DEPTH_MAX).find(fits).unwrap_or(DEPTH_MAX) }
+    }
+
+    /// How many files it has.
+    pub fn slices(&self) -> u64 {
+        1 << self.depth
+    }
+
+    /// Writes one of them, drops it from the system's cache, and returns its name.
+    pub fn write(&self, disk: &impl Disk, number: u64) -> io::Result<String> {
+        let (prefix, entries) =
+            (Prefix { depth: self.depth, number }, self.ids.div_ceil(self.slices()));
+        let identity = Identity {
+            layout: Layout::new(Salt::default(), &self.options),
+            prefix,
+            generation: number,
+        };
+        let filter = Filter::new(entries as usize, self.options.id_filter_bytes_max >> self.depth);
+        let mut draft = SliceDraft::create(disk, identity, filter)?;
+        let (mut rng, stride) =
+            (ChaCha8Rng::seed_from_u64(number), (u64::MAX >> self.depth) / entries.max(1));
+        for nth in 0..entries {
+            draft.push(
+                Key::of_entry(prefix.first_entry() + nth * stride + rng.random_range(0..stride)).0,
+            );
+            if nth.is_multiple_of(STEP_ENTRIES as u64) {
+                draft.flush()?;
+            }
+        }
+        draft.finish(Coverage::default())?;
+        disk.rename(&prefix.draft_file(), &prefix.file())?;
+        disk.open(&prefix.file())?.evict(0..8 * entries);
+        Ok(prefix.file())
+    }
+}
