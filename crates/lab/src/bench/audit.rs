@@ -90,6 +90,7 @@ impl Audit {
         let dir = record_dir.as_deref();
         Ok(Self {
             tally: Arc::new(Tally::new(
+                args,
                 traffic.end_us().max(planned_us),
                 has_since.then_some(header.height),
             )),

@@ -69,7 +69,8 @@ impl Desk {
 
     /// Reactions have the same, so that they share batches with offers.
     fn offers_origin(&self) -> Origin {
-        self.tally.since().map_or(0.into(), |height| Origin::from(0).since(height))
+        let origin = self.tally.since().into_iter().fold(Origin::from(0), Origin::since);
+        self.tally.since_time().into_iter().fold(origin, Origin::since_time)
     }
 
     /// What the first row of a number or an id awaits: its answer, and an offer's end and its payee's notice.

@@ -11,17 +11,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::Height;
+use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    args::Args,
     told::{Bundle, Told},
     traffic::RowId,
 };
 
 const ERRORS_MAX: usize = 8;
 const SHEETS: usize = 32;
+/// The year 2001, which is before any payment.
+const AGED_SINCE: Timestamp = Timestamp(1_000_000_000_000_000);
 const NO_SINCE: u64 = u64::MAX;
 
 /// The benchmark's own also keeps the bundles of the other load processes.
@@ -32,6 +35,8 @@ pub(super) struct Tally {
     end_us: AtomicU64,
     /// What offers give as `since`.
     since: AtomicU64,
+    /// What they give until there is such a height.
+    since_time: Option<Timestamp>,
     /// The answers and events that the members must get. Each is counted before the one that causes it has ended,
     /// so the two counts meet only when nothing more is to come.
     pub(super) awaited: AtomicU64,
@@ -66,9 +71,10 @@ pub(super) struct News {
 }
 
 impl Tally {
-    pub(super) fn new(end_us: u64, since: Option<Height>) -> Self {
+    pub(super) fn new(args: &Args, end_us: u64, since: Option<Height>) -> Self {
+        let since_time = (args.cluster.aged_ids > 0).then_some(AGED_SINCE);
         let since = since.map_or(NO_SINCE, |it| it.0).into();
-        Self { end_us: end_us.into(), since, ..Self::default() }
+        Self { end_us: end_us.into(), since, since_time, ..Self::default() }
     }
 
     pub(super) fn now_us(&self) -> u64 {
@@ -96,6 +102,10 @@ impl Tally {
 
     pub(super) fn end_at(&self, end_us: u64) {
         self.end_us.fetch_min(end_us, SeqCst);
+    }
+
+    pub(super) fn since_time(&self) -> Option<Timestamp> {
+        self.since_time.filter(|_| self.since().is_none())
     }
 
     pub(super) fn since(&self) -> Option<Height> {

@@ -61,6 +61,8 @@ impl Venue {
         let replaced = ReplicaSet::from_iter(args.faults.iter().flat_map(|it| it.replaced()));
         cluster.plan_spares(replaced.iter())?;
         cluster.observer_cores = args.cluster.reader_cores.clone();
+        let directories = Vec::from_iter(cluster.ids().map(|id| cluster.data_dir(id)));
+        crate::aged::write_ids(&directories, args.cluster.aged_ids)?;
         match &one_site {
             Some(one_site) => one_site.start(&cluster).await?,
             None => cluster.start_all()?,

@@ -140,7 +140,7 @@ impl Injector {
         let command = Args::augment_args(clap::Command::new("bench").args_override_self(true));
         let args = Args::from_arg_matches(&command.try_get_matches_from(words)?)?;
         let drawn = Arc::new(args.load.drawn(args.cluster.replicas as u64, first_client)?);
-        let tally = Arc::new(Tally::new(end_us, since));
+        let tally = Arc::new(Tally::new(&args, end_us, since));
         let member = |member: MemberId| {
             let (tally, traffic, lane) = (tally.clone(), drawn.clone(), member.0 as usize);
             let desk = Desk {
@@ -313,7 +313,10 @@ impl Injector {
 
     /// Submits a batch once. Whatever of it gets no last word goes back to the pacer.
     async fn submit(self: Arc<Self>, tags: Vec<u64>, mut batch: Batch) {
-        let since = NamedSince::new(self.tally.since().map(|it| it.0), None);
+        let since = NamedSince::new(
+            self.tally.since().map(|it| it.0),
+            self.tally.since_time().map(|it| it.0),
+        );
         let cost = pacer::cost(&batch.requests);
         let (results, pause) = match self.gateway.submit_since(&batch, since).await {
             Ok(answers) => {

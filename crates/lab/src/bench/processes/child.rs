@@ -24,7 +24,7 @@ pub(in crate::bench) async fn serve(args: &Args) -> Result<()> {
     let proxy = behind_proxy.map(|replicas| proxy(args, &replicas, &mut profiles)).transpose()?;
     let venue = Venue::elsewhere(dir, profiles, proxy.is_some())?;
     let (traffic, tally) =
-        (Source::open(args, first_client)?.traffic(), Arc::new(Tally::new(end_us, since)));
+        (Source::open(args, first_client)?.traffic(), Arc::new(Tally::new(args, end_us, since)));
     let mut load = Load::connect(args, &venue, (traffic, tally.clone()), &share).await?;
     let mut reading = Reading::open(args, &venue, &load).await?;
     parent.send(&()).await?;
