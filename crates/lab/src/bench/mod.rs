@@ -175,7 +175,7 @@ async fn measure<T: Default>(
         return Err(error.context(format!("{logs}the run could not be checked")));
     }
     if let Some(cluster) = &venue.cluster {
-        observed.history_bytes = Some(monitor::history_bytes(cluster));
+        observed.history_bytes = Some(monitor::history_bytes(cluster, args.cluster.aged_ids > 0));
         observed.problems.extend(cluster.crashes());
     }
     progress.say(&format!("checked in {:.1?}", checking.elapsed()));

@@ -282,9 +282,11 @@ impl ThreadTimes {
     }
 }
 
-/// The bytes of history on the running replica that has the most.
-pub(super) fn history_bytes(cluster: &Cluster) -> u64 {
-    cluster.running().into_iter().map(|id| file_bytes(cluster, id, "history")).max().unwrap_or(0)
+/// The bytes of history on the running replica that has the most. An aged index of ids does not count.
+pub(super) fn history_bytes(cluster: &Cluster, is_aged: bool) -> u64 {
+    let aged = |id| if is_aged { file_bytes(cluster, id, "history-ids-") } else { 0 };
+    let bytes = |id| file_bytes(cluster, id, "history").saturating_sub(aged(id));
+    cluster.running().into_iter().map(bytes).max().unwrap_or(0)
 }
 
 /// The bytes on the disks of all replicas together.

@@ -282,7 +282,7 @@ impl<'a> Assault<'a> {
     /// The largest history and the largest log of any replica.
     fn written_bytes(&self) -> [u64; 2] {
         let log_bytes = self.cluster.ids().map(|id| self.cluster.log(id).len()).max();
-        [monitor::history_bytes(self.cluster), log_bytes.unwrap_or(0) as u64]
+        [monitor::history_bytes(self.cluster, false), log_bytes.unwrap_or(0) as u64]
     }
 
     /// Sends a newcomer to each replica every second, and then restarts a follower.
