@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     coverage::Coverage,
     entry::{Key, Layout},
-    filter::Filter,
+    filter::{Block, Filter},
 };
 use crate::{
     Disk, File, frame,
@@ -108,6 +108,10 @@ fn words(bytes: &[u8]) -> impl Iterator<Item = u64> {
     bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word))
 }
 
+fn put_words(words: &[u64], bytes: &mut Vec<u8>) {
+    bytes.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+}
+
 impl SliceFile {
     /// Reads all but the pages.
     pub(super) fn open(disk: &impl Disk, prefix: Prefix) -> io::Result<(Self, Coverage)> {
@@ -126,14 +130,18 @@ impl SliceFile {
         let is_consistent = identity.prefix == prefix
             && fences.len() as u64 == 8 * pages
             && entries.div_ceil(PAGE_ENTRIES as u64) == pages;
-        let (fences, filter) = (words(fences).collect(), Filter { bytes: filter.to_vec(), probes });
+        let blocks = filter.as_chunks::<{ size_of::<Block>() }>().0.iter();
+        let blocks = blocks
+            .map(|block| std::array::from_fn(|nth| u64::from_le_bytes(block.as_chunks().0[nth])));
+        let filter = Filter { blocks: blocks.collect(), probes, depth: prefix.depth };
+        let fences = words(fences).collect();
         let file =
             Self { identity, entries: entries as usize, fences, filter, is_damaged: false.into() };
         is_consistent.then_some((file, coverage)).ok_or_else(damaged)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        size_of_val(&self.fences[..]) + self.filter.bytes.len()
+        size_of_val(&self.fences[..]) + size_of_val(&self.filter.blocks[..])
     }
 
     pub(super) fn pages(&self) -> usize {
@@ -243,10 +251,10 @@ impl<F: File> SliceDraft<F> {
         let SliceFile { identity, entries, ref fences, ref filter, .. } = self.written;
         let head = Head { identity, entries: entries as u64, probes: filter.probes, coverage };
         self.buffer.extend(FORMAT.encode(&head));
-        frame::append_with(&mut self.buffer, identity.salt(0), |bytes| {
-            bytes.extend(fences.iter().flat_map(|fence| fence.to_le_bytes()));
+        frame::append_with(&mut self.buffer, identity.salt(0), |bytes| put_words(fences, bytes));
+        frame::append_with(&mut self.buffer, identity.salt(1), |bytes| {
+            put_words(filter.blocks.as_flattened(), bytes);
         });
-        frame::append_with(&mut self.buffer, identity.salt(1), |bytes| bytes.extend(&filter.bytes));
         self.buffer.extend((fences.len() as u64).to_le_bytes());
         self.file.append(&self.buffer)?;
         self.file.sync()?;

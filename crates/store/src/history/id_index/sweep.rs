@@ -69,8 +69,8 @@ impl<F: File> Sweep<F> {
     /// Merges some pages with what is pending among them, and says about how many entries that was.
     pub(super) fn step(&mut self, shared: &Shared<impl Disk<File = F>>) -> io::Result<usize> {
         for &identity in &self.parts[self.drafts.len()..] {
-            let bytes_max = shared.options.id_filter_bytes_max >> identity.prefix.depth;
-            let filter = Filter::new(self.part_entries, bytes_max);
+            let filter =
+                Filter::new(identity.prefix, self.part_entries, shared.options.id_filter_bytes_max);
             self.drafts.push(SliceDraft::create(&shared.disk, identity, filter)?);
         }
         let (pages, left) = (self.old_pages(), self.entries_left());

@@ -48,7 +48,7 @@ impl SyntheticIds {
             prefix,
             generation: number,
         };
-        let filter = Filter::new(entries as usize, self.options.id_filter_bytes_max >> self.depth);
+        let filter = Filter::new(prefix, entries as usize, self.options.id_filter_bytes_max);
         let mut draft = SliceDraft::create(disk, identity, filter)?;
         let (mut rng, stride) =
             (ChaCha8Rng::seed_from_u64(number), (u64::MAX >> self.depth) / entries.max(1));
