@@ -159,6 +159,12 @@ impl Scenario {
         Options { boot_id: boot.to_string(), ..self.options.clone() }
     }
 
+    /// Every other seed has no filters either, so that each id costs a read.
+    pub(crate) fn shrink_id_slices(&mut self, seed: u64) {
+        self.options.history.id_slice_entries = 4;
+        self.options.history.id_filter_bytes_max *= seed as usize % 2;
+    }
+
     pub(crate) fn history_expires(&self) -> bool {
         self.retained_blocks.is_some()
     }

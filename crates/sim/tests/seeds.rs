@@ -3,7 +3,9 @@
 
 mod failing;
 
-use kestrel_sim::{Mark, run_each, run_seed, run_seed_from_rules_2, run_seeds};
+use kestrel_sim::{
+    Mark, run_each, run_seed, run_seed_from_rules_2, run_seed_with_small_id_slices, run_seeds,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +27,12 @@ fn a_thousand_seeds_that_begin_under_rules_2_keep_every_promise() {
             "{wanted:?}"
         );
     }
+}
+
+#[test]
+fn three_hundred_seeds_whose_ids_are_in_files_keep_every_promise() {
+    let tally = run_each(1000..1300, |seed| run_seed_with_small_id_slices(seed, false), |_| {});
+    failing::assert_as_listed("id-slices", 1000..1300, &tally.failures);
 }
 
 #[test]
