@@ -78,5 +78,5 @@ The injectors still lack the client's own backoff for late replies, and they tak
 - **The generator takes 4.5 cores for 10,000 members, and not 4.** That run had 9% steal. With ticks of 1 ms another took 4.8, and with half the lanes and ticks of 2 ms, 4.4. The ledger was overloaded in all three.
   About 50,000 messages a second take 3 cores by themselves, so fewer wake-ups will not be enough.
 - **Two million transfers a second measure far slower than under 0.3.0, and the cause is not known.** The p99 was 4,133, 3,506 and 5,172 ms (the last with 9% steal), and 4,022 with only real clients, against 570 and 188 for 0.3.0 with its own generator.
-  The generator was at most 47 ms late, and the median was 157 to 301 ms. One run with 8 lanes in place of 13 gave 505, but was 113 ms late. Running the generator of 0.3.0 against these replicas would tell whether the product is the cause.
+  The generator was at most 47 ms late, and the median was 157 to 301 ms. One run with 8 lanes in place of 13 gave 505, but was 113 ms late. Running the generator of 0.3.0 against these replicas would tell whether the product is the cause. [That was done later](../measurements/where-the-tails-come-from.md).
 - **Ten minutes at a million a second were not run.** Over 105 s the lab stayed within 1.8 GB, but the audit needed 18 s more. If it trails steadily, its backlog is not bounded.
