@@ -33,6 +33,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Dates after a restore, and clocks without witnesses](dates-and-lone-clocks.md) | No command confirms a date by its own clock. Clocks that say a date before the ledger's creation cannot refuse its first block. |
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Details for the payee](details.md) | Details are an opaque wrapper in the payment's block. Their hash goes into the request's stamp and seal, so no salt is sent or stored, and a receipt keeps the form that release 0.3.0 verifies. |
+| [The directory, and presence](directory.md) | A member's row has a BIC and two flags, and a payment that a flag stops is refused as `unknown_payee`. Replicas notice a silent payee from final events alone, and the cluster's health does not change for it. |
 | [One rule of doubt for restored machines](doubt.md) | A replica counts in nothing while a peer's reading shows that it has lost time, and counts no peer that lacks such a reading until a witness or the wall clocks bear it out. Peers also keep the heartbeats and the vote that would expose it. |
 | [Between a member and its gateway](edge.md) | One thread serves members, and the gateway tells them when to batch. |
 | [Holds in elapsed time, and a date that follows a majority](elapsed-time.md) | Holds age by a lower bound on elapsed time that uses no wall clock. The date follows clocks on which a majority agrees, and jumps by over a day only once the operator confirms it. |
@@ -46,6 +47,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. What balance proofs still showed was [closed later](../bugs/security/S6-admitted-exposures.md). |
 | [The header keeps its form](header-keeps-its-form.md) | New values of the whole ledger go into `Globals`, under the header's `state`, so that existing verifiers keep working. |
 | [History is given up only by name](history-by-name.md) | Every restore makes one survey, which only `--give-up-after` overrides. The floor passes only blocks that are verified or named, and the ledger itself shows that it has an archive. |
+| [An index of payment ids that does not slow with age](id-index.md) | Sorted slices on the disk, rewritten in turn, bound a new id at one read. They are derived from the segments' own indexes, and count only for the segments from which they were made. |
 | [An id is new only if the ledger can show it](ids-new-only-if-shown.md) | A number no longer exempts an id from naming `since`. After a recovery, a plain height counts as at most the last that was kept, and a time reaches the gateway as a time. |
 | [Snapshots that cost by what changed](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |
@@ -104,6 +106,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The wall clock as the witness of a lone monotonic clock](wall-clock-as-witness.md) | With fewer than two peers in touch, a replica takes off its elapsed time whatever its monotonic clock has gained on its own wall clock. That can only make a hold late. |
 | [What a proof says, and what it gives away](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
 | [No part of an answer passes for the whole](whole-answers.md) | `statement.csv` streams the whole period. Later pages of all balances are rewound to the first page's height from the history. A statement of a period that has not ended is `interim`. `kestrel hold confirm` finds its hold's reference in the feed. |
+| [Gather, decide and scatter](working-set.md) | The ledger keeps its streaming executor. A working set that several threads fill and write back gives the same results, but did not shorten the serial step enough to pay for its joins. Snapshots are now encoded on several threads. |
 
 ## Partly replaced
 

@@ -36,6 +36,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
 - [Tests that changed when history came to be given up only by name](history-by-name.md). `floor raise` and `restore` must now name what they give up, and an archiver's key is bounded.
+- [The filters of payment ids are replaced](id-index.md).
 - [Tests that changed with `since`, answers to offers and logbooks](ids-and-logbooks.md). Cases about retention moved from rules 2 to the trial rules, and tests of deleted fallbacks went.
 - [The id of a row that names its payee by IBAN](ids-of-files.md). `the_ids_that_are_made_never_change` expects the payee's IBAN in one of its four names, where it expected the account. It is as strict.
 - [Tests changed for ids past retention](ids-past-retention.md).
