@@ -24,7 +24,26 @@ Feeds still make their pages on the threads for reads, with the same checks and 
 
 ## Results
 
-RESULTS
+**The targets are missed by far.** These are three alternated runs of `631af621` and `f03137bc`, on a quiet EPYC with 32 cores and no IFMA. One gateway is
+`kestrel-lab bench --replicas 1 --wan none --cores 8 --signed --offers --reference-bytes 32 --members 1430 --rate 143000 --accounts 1000000`, and seven replicas are `--signed --offers --reference-bytes 32 --rate 120000`.
+
+| | Before | After | Target |
+|---|---|---|---|
+| One gateway: cores of `clients` and `reads` | 3.40, 3.62, 3.42 | 2.57, 2.94, 2.90 | 1.2 |
+| Its p99, ms | 43, 38, 38 | 39, 41, 40 | |
+| Its whole payment's p99, ms | 234, 233, 233 | 234, 237, 236 | no worse |
+| Seven replicas: the busiest follower's cores | 2.94, 2.89, 2.97 | 2.48, 2.51, 2.67 | 1.3 |
+| Their worst site's p99, ms | 144, 138, 137 | 131, 132, 138 | 128 |
+| Their whole payment's p99, ms | 274, 273, 272 | 267, 268, 272 | 260 |
+| 2,000,000 bare transfers a second, which overload that machine: p99, s | 1.6, 5.5, 5.3 | 2.1, 2.9, 3.5 | |
+
+The lone gateway's median rose by 0.3 to 2.4 ms, probably because its members are now read on the beat.
+
+**What each part gains by itself is not known.** Runs of the old build, of `9c899c88` (all but the framer) and of the whole on a saturated machine differed by less than their noise, since the backoff changed the number of messages.
+Single profiles, with IFMA, are the only evidence: signatures fell from 7% of the members' threads to 3 or 4%, and `h2`'s own code took 5% before the framer. [An earlier trial](edge.md) found that dealing connections gains little over work stealing.
+
+**A wrong guess** was that `h2` and the pool were most of the gap to the trial. The profile that is left is flat, and looks like cache misses: writes are about a quarter of the lanes' time,
+the protocol's rounds that run there a seventh, and tasks, budgets and tonic about a sixth. There are still 42,000 writes a second, where the trial had 34,000.
 
 ## The send window
 
@@ -42,7 +61,7 @@ The price is that a caller counts up to 8 KiB of unused credit as open window. O
 ## What was not built
 
 A trial had a reactor with no tasks, tonic or budgets, on which events waited to share a write with an answer. It took 1.3 to 1.5 cores, and made a whole payment 80 ms slower.
-Building it as a product means a second copy of the budgets, of the handling of large messages and of the feed's checks.
+Building it as a product means a second copy of the budgets, of the handling of large messages and of the feed's checks. It is still the only design that has come near the target.
 
 ## How it was tested
 

@@ -1,6 +1,6 @@
 # Ten thousand members on one replica
 
-**Status:** current.
+**Status:** partly replaced by [lanes](member-lanes.md).
 
 **Summary:** Members evicted each other because files were reserved for strangers, and a crowd behind one address evicted its own handshakes. Both are fixed, and members get a pool of threads only while they need it.
 
