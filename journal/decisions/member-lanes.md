@@ -37,7 +37,8 @@ Feeds still make their pages on the threads for reads, with the same checks and 
 | Their whole payment's p99, ms | 274, 273, 272 | 267, 268, 272 | 260 |
 | 2,000,000 bare transfers a second, which overload that machine: p99, s | 1.6, 5.5, 5.3 | 2.1, 2.9, 3.5 | |
 
-The lone gateway's median rose by 0.3 to 2.4 ms, probably because its members are now read on the beat.
+The lone gateway's median rose by 0.3 to 2.4 ms, probably because its members are now read on the beat. That build also had a fault, which the beat's unit tests found afterwards:
+a sweep could end before another lane had woken, so that the parcel left without that lane's batches. It is fixed, and the fixed build has not been timed.
 
 **What each part gains by itself is not known.** Runs of the old build, of `9c899c88` (all but the framer) and of the whole on a saturated machine differed by less than their noise, since the backoff changed the number of messages.
 Single profiles, with IFMA, are the only evidence: signatures fell from 7% of the members' threads to 3 or 4%, and `h2`'s own code took 5% before the framer. [An earlier trial](edge.md) found that dealing connections gains little over work stealing.

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{
     io::{Interest, ReadBuf, unix::AsyncFd},
-    runtime::{Builder, Runtime},
+    runtime::{Builder, Handle, Runtime},
 };
 
 use super::alarm::Timer;
@@ -56,8 +56,9 @@ pub struct Beat {
     unwatched: Mutex<Duration>,
 }
 
-#[derive(Default)]
 struct Reader {
+    /// Where its task runs.
+    lane: Handle,
     has_input: AtomicBool,
     /// No event follows the one that says so.
     is_closed: AtomicBool,
@@ -139,7 +140,7 @@ impl Beat {
     }
 
     /// Wakes the readers that have input, and says whether there were any.
-    fn sweep(&self) -> bool {
+    fn sweep(self: &Arc<Self>) -> bool {
         let (poller, events) = &mut *self.poller.lock();
         let mut woken = Vec::new();
         while poller.poll(events, Some(Duration::ZERO)).is_ok() {
@@ -154,12 +155,29 @@ impl Beat {
                 break;
             }
         }
-        woken.iter().for_each(|reader| reader.waker.wake());
+        self.wake(&woken);
         !woken.is_empty()
     }
 
+    /// A lane that has been woken takes a while to say that it is busy. So it counts as busy until it has run
+    /// a task that follows its readers.
+    fn wake(self: &Arc<Self>, woken: &[Arc<Reader>]) {
+        let mut lanes = Vec::<&Handle>::new();
+        for Reader { lane, .. } in woken.iter().map(Arc::as_ref) {
+            if lanes.iter().all(|other| other.id() != lane.id()) {
+                lanes.push(lane);
+            }
+        }
+        self.busy_threads.fetch_add(lanes.len(), SeqCst);
+        woken.iter().for_each(|reader| reader.waker.wake());
+        for lane in lanes {
+            let beat = self.clone();
+            lane.spawn(async move { beat.busy_threads.fetch_sub(1, SeqCst) });
+        }
+    }
+
     /// Input that came during the first pass would otherwise wait for a whole interval and a sweep besides.
-    fn end_pass(&self) {
+    fn end_pass(self: &Arc<Self>) {
         if !(self.is_first_pass.swap(false, SeqCst) && self.sweep()) {
             self.end_sweep();
         }
@@ -203,7 +221,12 @@ impl BeatStream {
     pub(crate) fn new(socket: &impl AsFd, beat: Arc<Beat>) -> io::Result<Self> {
         static OPENED: AtomicUsize = AtomicUsize::new(0);
         let socket = watch(socket, Interest::WRITABLE)?;
-        let reader = Arc::new(Reader { has_input: AtomicBool::new(true), ..Reader::default() });
+        let reader = Arc::new(Reader {
+            lane: Handle::current(),
+            has_input: AtomicBool::new(true),
+            is_closed: AtomicBool::new(false),
+            waker: AtomicWaker::new(),
+        });
         let stream = Self { socket, token: Token(OPENED.fetch_add(1, SeqCst)), reader, beat };
         stream.beat.readers.lock().insert(stream.token, stream.reader.clone());
         let source = &mut SourceFd(&stream.socket.as_raw_fd());
@@ -216,7 +239,7 @@ impl BeatStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Reader { has_input, is_closed, waker } = &*self.reader;
+        let Reader { has_input, is_closed, waker, .. } = &*self.reader;
         waker.register(context.waker());
         // The flag falls before the read, so that a sweep on another thread is not missed.
         if !has_input.swap(false, SeqCst) && !is_closed.load(SeqCst) {
