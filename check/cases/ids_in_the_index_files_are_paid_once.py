@@ -4,7 +4,7 @@
 
 Under rules 3 the real release 0.3.0 runs in between, and pays ids of its own. Under the trial rules the ledger's table
 forgets the ids, so only the index knows them.
-Promised: a retained id gets its first outcome and is not paid again, even if its `since` is later than its first attempt.
+Promised: a retained id gets its first outcome and is not paid again, however late its `since` is.
 """
 
 import os
