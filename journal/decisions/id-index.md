@@ -36,6 +36,8 @@ A restart loaded every filter again, for up to 45 s after `/readyz` had succeede
 | Slices with 16 million older ids, where each entry is written 8 times | 1,054 and 1,077 | 210 and 481 | 490 and 600 |
 | The same, with the filter's blocks in the order of the keys | 893, in a run whose other stages were a fifth slower | 230 | 500 |
 
+One replica with `--aged-ids 500000000` took 20,000 signed operations a second for 5 s in 1,218 MiB, with every answer right. Its p99 of 36 ms says little on that machine. Nothing was run with 6.5 billion ids.
+
 The roofline of a sweep is about 5 ns an entry, for two checksums and two copies of 8 bytes (calculated). That of an insertion is one or two misses of the cache, and it takes about 130 ns.
 
 ## Wrong guesses
