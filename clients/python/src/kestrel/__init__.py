@@ -82,6 +82,7 @@ from .model import (
     Withdraw,
     payment_id_of,
 )
+from .presence import DirectoryEntry, set_bic, set_presence
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt, Signer
 from .reports import ListedMember, OpenOffer
@@ -101,6 +102,7 @@ __all__ = [
     "DayStatement",
     "DayTotals",
     "Decision",
+    "DirectoryEntry",
     "Entry",
     "Event",
     "Fact",
@@ -163,6 +165,8 @@ __all__ = [
     "close_day",
     "payment_id_of",
     "record_settlement",
+    "set_bic",
+    "set_presence",
     "set_settlement_model",
     "settle_net",
 ]

@@ -1,4 +1,4 @@
-//! HTTP/2, on `h2` itself.
+//! HTTP/2, on `h2` itself and a [framer](super::framer).
 //!
 //! hyper would do this too, but it starts a task for a call before anyone can refuse it, and it
 //! fixes a connection's flow-control window before anyone knows who is on it.
@@ -13,7 +13,7 @@ use std::{
 
 use axum::{
     body::HttpBody,
-    http::{Request, Response, request::Parts},
+    http::{Request, Response, header::CONTENT_LENGTH, request::Parts},
 };
 use futures_util::{FutureExt, future::poll_fn};
 use h2::{
@@ -21,18 +21,20 @@ use h2::{
     server::{self, SendResponse},
 };
 use http_body_util::BodyExt;
-use kestrel_net::{arrival, budget::Lease};
+use kestrel_net::{arrival, budget::Lease, gate::Gate};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
 
 use super::{
-    call::{Api, CHUNK_BYTES, Call, Chunk, SUBMIT_STREAM},
+    call::{Api, CHUNK_BYTES, Call, Chunk, FEED_STREAM, SUBMIT_STREAM},
     connection::Connection,
+    framer::{MEMBER_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     head,
     inbound::{self, Inbound},
     socket::Socket,
+    wire::{Outlet, Pipe, Wire},
 };
 
 const STREAMS_MAX: u32 = 1024;
@@ -41,9 +43,6 @@ const STREAMS_MAX: u32 = 1024;
 /// reading would keep the bodies from the calls that await them.
 const STRANGERS_STREAMS_MAX: usize = 16;
 const HEADERS_BYTES_MAX: u32 = 8 << 10;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// A stranger keeps the 64 KiB that every connection begins with.
-const MEMBER_WINDOW_BYTES: u32 = 4 << 20;
 /// A response is not asked for more while this much of it is unsent.
 const UNSENT_BYTES_MAX: usize = 128 << 10;
 /// Streams that were reset, and are remembered so that their late frames are no error.
@@ -56,7 +55,7 @@ const KEPT_STREAMS_MAX: usize = 32 << 10;
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 
-type Session = server::Connection<Socket, Chunk>;
+type Session = server::Connection<Pipe<Chunk>, Chunk>;
 type Accepted = Result<(Request<RecvStream>, SendResponse<Chunk>), h2::Error>;
 
 /// Fails with the reason why the replica hung up, if it did.
@@ -65,6 +64,7 @@ pub(super) async fn serve(
     connection: &Arc<Connection>,
     socket: Socket,
 ) -> Result<(), &'static str> {
+    let (mut wire, pipe) = Wire::new(socket, connection.meter.lease(0));
     let handshake = server::Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
         .max_concurrent_reset_streams(RESET_STREAMS_MAX)
@@ -72,8 +72,9 @@ pub(super) async fn serve(
         .max_header_list_size(HEADERS_BYTES_MAX)
         .initial_window_size(STREAM_WINDOW_BYTES)
         .max_send_buffer_size(UNSENT_BYTES_MAX)
-        .handshake(socket);
-    let mut session: Session = connection.drive(handshake).await.map_err(|_| "failed_handshake")?;
+        .handshake(pipe);
+    let mut session: Session =
+        connection.drive(wire.drive(handshake)).await.map_err(|_| "failed_handshake")?;
     let (pings, handle) =
         (session.ping_pong().expect("nobody else has taken it"), connection.meter.handle.clone());
     // Dropping the set ends the pings.
@@ -83,7 +84,7 @@ pub(super) async fn serve(
             handle.evict("silent");
         }
     });
-    accept(api, connection, session).await
+    accept(api, connection, session, wire).await
 }
 
 /// Ends with the connection, or once a ping goes unanswered.
@@ -101,13 +102,17 @@ async fn accept(
     api: &Arc<Api>,
     connection: &Arc<Connection>,
     mut session: Session,
+    mut wire: Wire<Socket, Chunk>,
 ) -> Result<(), &'static str> {
     // Dropping the set ends the calls, and frees what they hold.
     let mut calls = JoinSet::new();
     let (mut tables, mut is_members) = (connection.meter.lease(0), false);
-    while let Some(accepted) = connection
-        .drive(poll_fn(|context| poll_accept(connection, &mut session, &mut tables, context)))
-        .await?
+    while let Some(accepted) =
+        connection
+            .drive(wire.drive(poll_fn(|context| {
+                poll_accept(connection, &mut session, &mut tables, context)
+            })))
+            .await?
     {
         let (request, mut responder) = match accepted {
             Ok(call) => call,
@@ -127,6 +132,7 @@ async fn accept(
             if !std::mem::replace(&mut is_members, true) {
                 session.set_target_window_size(MEMBER_WINDOW_BYTES);
                 tables = connection.meter.lease(tables.bytes());
+                wire.lease = connection.meter.lease(wire.lease.bytes());
             }
         } else if calls.len() >= STRANGERS_STREAMS_MAX {
             connection.meter.refused("too_many_calls");
@@ -137,11 +143,15 @@ async fn accept(
         let call = Call::new(api, connection, &head, admission);
         let (runtime, is_long_lived) =
             (call.runtime(), is_members && head.uri.path() == SUBMIT_STREAM);
+        let is_hot = is_members && matches!(head.uri.path(), SUBMIT_STREAM | FEED_STREAM);
+        let outlet = is_hot.then(|| wire.make_hot(responder.stream_id().as_u32())).flatten();
         // Boxed, because a task that has ended keeps its size until it is joined.
-        let call =
-            arrival::scope(connection.read_quota.input.since(), run(call, head, body, responder));
+        let call = arrival::scope(
+            connection.read_quota.input.since(),
+            run(call, head, body, responder, outlet),
+        );
         if is_long_lived {
-            calls.spawn(api.members.settling.clone().run(Box::pin(call)).map(drop));
+            calls.spawn(connection.seat.clone().run(Box::pin(call)).map(drop));
         } else {
             calls.spawn_on(Box::pin(call), &runtime);
         }
@@ -163,9 +173,17 @@ fn poll_accept(
     if kept > KEPT_STREAMS_MAX { Poll::Ready(Err("holds_too_much_memory")) } else { polled.map(Ok) }
 }
 
-async fn run(call: Call, head: Parts, body: RecvStream, responder: SendResponse<Chunk>) {
-    let (body, pump) = inbound::split(body, call.connection.meter.lease(0));
-    let mut work = pin!(call.run(answer(&call, head, body, responder)));
+async fn run(
+    call: Call,
+    head: Parts,
+    body: RecvStream,
+    responder: SendResponse<Chunk>,
+    outlet: Option<Outlet<Chunk>>,
+) {
+    let is_tapped = head.uri.path() == SUBMIT_STREAM && !head.headers.contains_key(CONTENT_LENGTH);
+    let tap = outlet.as_ref().filter(|_| is_tapped).map(Outlet::tap);
+    let (body, pump) = inbound::split(body, tap, call.connection.meter.lease(0));
+    let mut work = pin!(call.run(answer(&call, head, body, responder, outlet)));
     // The pump runs even while the call waits for CPU time. Its own cost is a copy of what the
     // connection has been charged for reading.
     poll_fn(|context| {
@@ -181,6 +199,7 @@ async fn answer(
     head: Parts,
     body: Inbound,
     mut responder: SendResponse<Chunk>,
+    outlet: Option<Outlet<Chunk>>,
 ) -> Option<()> {
     let response = tokio::select! {
         biased;
@@ -191,12 +210,12 @@ async fn answer(
     let mut is_last = body.is_end_stream();
     let mut stream = responder.send_response(Response::from_parts(head, ()), is_last).ok()?;
     // A stream's encoder keeps a buffer for its largest message.
-    let mut encoder = call.connection.meter.lease(0);
+    let (mut encoder, reset) = (call.connection.meter.lease(0), Gate::default());
     while !is_last {
         let frame = tokio::select! {
             biased;
             frame = body.frame() => frame,
-            _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+            _ = poll_fn(|context| reset.poll(context, |it| stream.poll_reset(it))) => return None,
         };
         is_last = frame.is_none() || body.is_end_stream();
         let bytes = match frame.transpose().ok()?.map(|frame| frame.into_data()) {
@@ -207,9 +226,18 @@ async fn answer(
             None => Default::default(),
         };
         let (length, chunk) = (bytes.len(), call.chunk(bytes));
+        encoder.grow_to(if is_last { 0 } else { length });
+        if let Some(outlet) = &outlet {
+            outlet.send(chunk, |filler| stream.send_data(call.chunk(filler), false).ok()).await?;
+            if is_last {
+                stream.send_data(call.chunk(Default::default()), true).ok()?;
+            }
+            continue;
+        }
         if !is_last {
-            encoder.grow_to(length);
             until_room(&mut stream).await?;
+            // `h2` keeps one waker for both.
+            reset.open();
         }
         stream.send_data(chunk, is_last).ok()?;
     }

@@ -5,17 +5,20 @@
 //!
 //! ```text
 //! handshakes   a connection and its calls, until it shows a good key
-//! settling     from then on the connection, and its calls that submit
+//! lanes        from then on the connection, and its calls that submit
 //! reading      its other calls, with the encoding of their responses
 //! ```
 //!
-//! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them, [`socket`] and
+//! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them. The [`framer`] keeps the messages of
+//! `Submit` and `Feed` away from `h2`, and [`wire`] joins it to the socket. [`socket`] and
 //! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet,
 //! [`hpack`] keeps `h2` from holding on to old input, [`head`] bounds a response's headers, and
 //! [`urgency`] says when input can wait.
 
 mod call;
 mod connection;
+mod frame;
+mod framer;
 mod head;
 mod hpack;
 mod http1;
@@ -24,6 +27,7 @@ mod inbound;
 mod socket;
 mod upload;
 mod urgency;
+mod wire;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -93,7 +97,11 @@ impl ClientPort {
     /// Serves for ever. Must be called on the runtime for handshakes.
     pub async fn serve(self, listener: Listener) {
         kestrel_net::tcp::limit_unsent(&listener.socket);
-        let api = Arc::new(Api::new(self.routes.clone(), self.runtimes.clone(), Handle::current()));
+        let api = Arc::new(Api::new(
+            self.routes.clone(),
+            self.runtimes.reading.clone(),
+            Handle::current(),
+        ));
         tokio::spawn(self.service.clone().keep_tokens(self.identity.id, listener.tokens.clone()));
         let port = Arc::new(self);
         listener.run(move |stream, handle| port.clone().open(api.clone(), stream, handle)).await
@@ -115,6 +123,7 @@ impl ClientPort {
             self.cluster,
             meter,
             self.known.clone(),
+            self.runtimes.lanes.seat(rand::random::<u32>() as usize),
         ));
         self.connections.inc();
         let life = async {
@@ -132,7 +141,7 @@ impl ClientPort {
         self.connections.dec();
     }
 
-    /// Converses here until a member has shown its key, and from then on on the runtime that settles.
+    /// Converses here until a member has shown its key, and from then on on its lane.
     async fn live(
         self: Arc<Self>,
         api: Arc<Api>,
@@ -152,7 +161,7 @@ impl ClientPort {
         tokio::select! {
             biased;
             reason = connection.until_uncertified() => Err(reason),
-            ended = self.runtimes.settling.clone().run(conversation) => ended.unwrap_or(Ok(())),
+            ended = connection.seat.clone().run(conversation) => ended.unwrap_or(Ok(())),
         }
     }
 
@@ -188,8 +197,7 @@ impl ClientPort {
         let socket = Socket {
             tls,
             read_quota: connection.read_quota.clone(),
-            frames: is_http2.then(hpack::Frames::new),
-            settling: self.runtimes.settling.clone(),
+            seat: connection.seat.clone(),
             watcher: None,
         };
         if is_http2 {

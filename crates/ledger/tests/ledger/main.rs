@@ -2,9 +2,11 @@
 
 mod against_model;
 mod balances;
+mod busy_blocks;
 mod checkpoints;
 mod days;
 mod details;
+mod directory;
 mod epochs;
 mod genesis;
 mod limits;

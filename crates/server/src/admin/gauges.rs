@@ -63,6 +63,8 @@ impl Collector for Gauges {
         )?;
         self.queues(&mut page, &status)?;
         self.members(&mut page)?;
+        let silent = self.dispatcher.metrics.silences.silent(status.date.ledger).len() as f64;
+        page.gauge("silent_members", "How many members leave their offers unanswered.", silent)?;
         self.peers(&mut page, &status)?;
         self.machine(&mut page)
     }
@@ -227,11 +229,11 @@ impl Gauges {
             "Members that have lately sent any replica payment ids without `since`.",
             members_without_since(&reports).len() as f64,
         )?;
-        let filters = self.history.id_filter_bytes() as f64;
+        let index_bytes = self.history.id_index_bytes() as f64;
         page.gauge(
             "payment_id_filter_bytes",
-            "The memory of the filters of payment ids.",
-            filters,
+            "The memory of the index of payment ids.",
+            index_bytes,
         )?;
         let refuses = self.dispatcher.status.borrow().storage.refuses_members;
         page.gauge(

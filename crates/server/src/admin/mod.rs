@@ -50,6 +50,8 @@ use crate::{
 };
 
 const GAPS_REPORTED_MAX: usize = 256;
+/// A report names at most this many silent members.
+const SILENT_REPORTED_MAX: usize = 16;
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the protocol's thread may take to show that it has heard.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -221,6 +223,8 @@ impl Admin {
         let outgrown = membership.keys.outgrown_voters(&membership.roster);
         let globals = *dispatcher.metrics.globals.lock();
         let (only_key, is_closed_provisionally) = dispatcher.lockout.closing();
+        let mut silent_members = dispatcher.metrics.silences.silent(status.date.ledger);
+        silent_members.truncate(SILENT_REPORTED_MAX);
         Report {
             id: status.id,
             at: dispatcher.process_clock.clock().wall,
@@ -232,6 +236,7 @@ impl Admin {
             is_closed: dispatcher.lockout.is_closed(),
             policy: globals.map(|it| it.policy),
             forgers: dispatcher.metrics.forgeries.gateways(),
+            silent_members,
             only_key,
             is_closed_provisionally,
             is_in_doubt: status.is_in_doubt,
@@ -326,6 +331,9 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
                 let why_not = "the ledger's date is in doubt: see `kestrel status`\n";
                 return (StatusCode::SERVICE_UNAVAILABLE, why_not);
             }
+            if admin.gateway.history().is_loading_ids() {
+                return (StatusCode::SERVICE_UNAVAILABLE, "loading the index of payment ids\n");
+            }
             if status.role == ReplicaRole::Voter
                 && Copies(&admin.reports(), &admin.dispatcher.peers.observer_reports())
                     .must_wait_for(status.id)
@@ -376,7 +384,7 @@ async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     let (mut reports, mut observers) = (admin.reports(), admin.dispatcher.peers.observer_reports());
-    // This page needs no key, so it names no member.
+    // This page needs no key, so it does not say which members lack a `since`.
     let all =
         reports.iter_mut().map(|(_, it)| it).chain(observers.iter_mut().map(|it| &mut it.report));
     all.flatten().for_each(|report| report.members_without_since.clear());
