@@ -66,6 +66,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Bounding the times of a leader that lies](lying-leader.md) | While a majority of the clocks agree, voters refuse blocks whose date or elapsed time has run over 90 s ahead of them, and no peer's report counts for more than they allow. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
+| [Lanes, groups of signatures, and a framer beside `h2`](member-lanes.md) | Each member's connection keeps to one thread, signatures are checked in groups, and most messages of `Submit` and `Feed` bypass `h2`, which still keeps the send windows. |
 | [Limits of each member's own](member-limits.md) | No shared pools; spans of clients are retired; every gateway charges every final block to a token bucket. |
 | [Migrating a ledger of 0.1.0](migration.md) | One plan, made from a majority's logs by frozen rules, adds one block and gives every replica the state after it as a new genesis. |
 | [Checking the protocol exhaustively](model-check.md) | A small model in stateright, in which each bug must be found within the bounds that the protocol passes. |
