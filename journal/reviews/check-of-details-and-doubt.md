@@ -57,6 +57,8 @@ An "upgrade" begins on 0.3.0 and restarts one replica at a time. As far as the r
 | The same, beside `0267f4a0` | Large blocks | 64,070 | 49 | holds |
 | The code of `19edeb01`, which has everything but the working set | A signed upgrade, with its full rollback | 56,511 | 49 | holds |
 | The same | A full table, a net currency and large blocks | 95,023 | 62 | holds |
+| The same | An upgrade and its full rollback, with restored machines, blackouts and seven changes of the voters | 97,527 | 82 | holds |
+| The same | Signatures, and faults of a minority only | 99,069 | 105 | holds |
 
 The judge at first told empty details from none, and so objected to right answers. It was corrected, and judged the same two records again. It then caught each of 13 kinds of planted lie. Those records hold 242 conflicts by details alone.
 
