@@ -63,6 +63,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Seeds and stored bytes that were pinned under rules 2 stay under them](pinned-under-rules-2.md).
 - [The printed `open` repeats `--key`](printed-open-repeats-the-key.md).
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
+- [Proofs from observers, and the names of silent members](proofs-from-observers.md).
 - [A rebuilt replica takes the operator's copy](rebuilt-replica-takes-the-operators-copy.md).
 - [Recoveries name what they give up](recoveries-name-their-losses.md).
 - [Tests that changed when renaming stopped changing ids](renamed-messages.md). One case expected a renamed message to pay rows whose ids were in use. It now expects a refusal.

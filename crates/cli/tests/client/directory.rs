@@ -126,15 +126,23 @@ async fn a_member_that_lets_its_offers_expire_is_reported_until_it_answers() {
     shows("\nkestrel_silent_members 0").await;
     try_join_all((0..3).map(|nth| bank.offer(id(nth), transfer(10, 20), 1000))).await.unwrap();
     events(&mut feed, 3).await;
-    shows("\nkestrel_offers_expired_total{payee=\"2\"} 3").await;
+    shows("\nkestrel_offers_expired_total 3").await;
     shows("\nkestrel_silent_members 1").await;
     let mut status = std::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
     let said = status.arg("status").arg("--dir").arg(cluster.dir()).output().unwrap().stdout;
     let said = Vec::from_iter(str::from_utf8(&said).unwrap().split_whitespace()).join(" ");
-    assert!(
-        said.contains("Member 2 has answered none of its last 3 offers, of which 3 have"),
-        "{said}"
-    );
+    let advice = "the console names has answered none of its last 3 offers, of which 3 have";
+    assert!(said.contains(advice), "{said}");
+    let page = cluster.admin_get(ReplicaId(0), "/status").await.unwrap().1;
+    let page: serde_json::Value = serde_json::from_str(&page).unwrap();
+    let silent = &page["reports"][0]["silent_members"][0];
+    assert!(silent["expired"] == 3 && silent["member"].is_null(), "{silent}");
+    let key = std::fs::read_to_string(cluster.dir().join("keys/operator.key")).unwrap();
+    let url = format!("http://{}/console/overview", cluster.addresses(ReplicaId(0)).admin);
+    let curl = ["-s", "-H", &format!("Authorization: Bearer {}", key.trim()), &url];
+    let overview = std::process::Command::new("curl").args(curl).output().unwrap().stdout;
+    let overview = String::from_utf8(overview).unwrap();
+    assert!(overview.contains("Member 2 has answered none of its last 3 offers"), "{overview}");
 
     _ = bank.offer(id("answered"), transfer(10, 20), 3_600_000).await.unwrap();
     _ = payee.reject(BANK, id("answered"), "AC04".parse().unwrap()).await.unwrap();

@@ -384,10 +384,13 @@ async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     let (mut reports, mut observers) = (admin.reports(), admin.dispatcher.peers.observer_reports());
-    // This page needs no key, so it does not say which members lack a `since`.
+    // This page needs no key, so it does not say which members lack a `since`, or are silent.
     let all =
         reports.iter_mut().map(|(_, it)| it).chain(observers.iter_mut().map(|it| &mut it.report));
-    all.flatten().for_each(|report| report.members_without_since.clear());
+    for report in all.flatten() {
+        report.members_without_since.clear();
+        report.silent_members.iter_mut().for_each(|it| it.member = None);
+    }
     Json(json!({
         "cluster": admin.gateway.cluster().0.to_string(),
         "replica": admin.status(),

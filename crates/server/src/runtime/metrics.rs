@@ -101,7 +101,7 @@ impl Metrics {
         }
         let help = "Batches in final blocks that lack their key's signature";
         registry.register("forged_batches", help, self.forgeries.batches.clone());
-        let help = "Offers that expired, by the member that they were made to";
+        let help = "Offers that expired";
         registry.register("offers_expired", help, self.silences.expired.clone());
         register! {
             blocks_executed "blocks_executed" "Blocks executed, speculation included";

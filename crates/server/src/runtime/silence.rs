@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use kestrel_types::{EventKind, Executed, LedgerEvent, MemberId, OfferEnd, Timestamp};
 use parking_lot::Mutex;
-use prometheus_client::metrics::{counter::Counter, family::Family};
+use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 
 /// Nobody could answer a shorter offer, so it says nothing of its payee.
@@ -21,8 +21,8 @@ const REPORTED_FOR_US: u64 = 300_000_000;
 /// What a member has left unanswered since its last answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unanswered {
-    /// The payee.
-    pub member: MemberId,
+    /// The payee, unless the reader has shown no key.
+    pub member: Option<MemberId>,
     /// The date of the first such offer.
     pub since: Timestamp,
     /// The date at which the last is due to expire.
@@ -35,7 +35,7 @@ pub struct Unanswered {
 
 #[derive(Default)]
 pub(crate) struct Silences {
-    pub(crate) expired: Family<[(&'static str, u64); 1], Counter>,
+    pub(crate) expired: Counter,
     unanswered: Mutex<HashMap<MemberId, Unanswered, foldhash::fast::RandomState>>,
 }
 
@@ -62,7 +62,13 @@ impl Silences {
                 EventKind::Offered { lifetime_ms, .. }
                     if lifetime_ms >= LIFETIME_MS_MIN && payer != member =>
                 {
-                    let new = Unanswered { member, since: now, until: now, offers: 0, expired: 0 };
+                    let new = Unanswered {
+                        member: Some(member),
+                        since: now,
+                        until: now,
+                        offers: 0,
+                        expired: 0,
+                    };
                     let own = all.entry(member).or_insert(new);
                     if own.is_over(now) {
                         *own = new;
@@ -72,7 +78,7 @@ impl Silences {
                 }
                 EventKind::OfferEnded(_, end) => {
                     if end == OfferEnd::Expired {
-                        self.expired.get_or_create(&[("payee", member.0)]).inc();
+                        self.expired.inc();
                     }
                     if (index as usize) < requests {
                         all.remove(&member);
@@ -122,8 +128,9 @@ mod tests {
     fn a_member_is_silent_from_a_minute_after_an_offer_until_it_answers_or_the_offers_are_long_over()
      {
         let silences = Silences::default();
-        let silent =
-            |seconds| Vec::from_iter(silences.silent(at(seconds)).iter().map(|it| it.member.0));
+        let silent = |seconds| {
+            Vec::from_iter(silences.silent(at(seconds)).iter().map(|it| it.member.unwrap().0))
+        };
         for (payee, lifetime_ms) in
             [(1, 20_000), (2, 3_600_000), (3, 20_000), (4, 999), (5, 3_600_000)]
         {
@@ -146,6 +153,6 @@ mod tests {
             note(&silences, 1, 2, EventKind::OfferEnded(ID, OfferEnd::Expired));
             assert_eq!(silences.silent(at(1)).len(), nth / 3);
         }
-        assert_eq!(silences.expired.get_or_create(&[("payee", 2)]).get(), 3);
+        assert_eq!(silences.expired.get(), 3);
     }
 }

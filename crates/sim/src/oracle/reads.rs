@@ -84,7 +84,8 @@ impl World {
         // A block that came from a peer may be proven there by later ones, which a swamped replica
         // need not have archived yet.
         let (newest, next) = (history.newest(), history.newest().next());
-        let processes = self.machines.iter().flat_map(|machine| &machine.process);
+        let peers = self.replicas().chain(self.observers.ids());
+        let processes = peers.flat_map(|peer| &self.machine(peer).process);
         let mut proofs = processes.flat_map(|it| it.node.history.finality(newest));
         // Below the floor, peers show no proof, and nobody owes one. The archive has then yet to follow a snapshot.
         let is_overtaken = self.status(replica).is_some_and(|it| it.final_header.height > newest);

@@ -154,11 +154,15 @@ impl Diagnosis {
         longest.sort_unstable_by_key(|it| (it.member, std::cmp::Reverse(it.offers)));
         longest.dedup_by_key(|it| it.member);
         for crate::Unanswered { member, offers, expired, .. } in longest {
-            self.summary += &format!(" Member {member} is not answering.");
+            let (who, number) = match member {
+                Some(member) => (format!("Member {member}"), member.to_string()),
+                None => ("A member that the console names".into(), "MEMBER".into()),
+            };
+            self.summary += &format!(" {who} is not answering.");
             self.advice.push(format!(
-                "Member {member} has answered none of its last {offers} offers, of which {expired} have expired. \
+                "{who} has answered none of its last {offers} offers, of which {expired} have expired. \
                  The others lock their payers' money. Call that bank, and have new offers to it refused \
-                 with `kestrel member sign-off {member}`."
+                 with `kestrel member sign-off {number}`."
             ));
         }
     }
