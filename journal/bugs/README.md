@@ -15,6 +15,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
+| [A block counts two milliseconds too little](consensus/block-counts-two-milliseconds-too-little.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
@@ -229,6 +230,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
+| [A block counts two milliseconds too little](consensus/block-counts-two-milliseconds-too-little.md) | open |
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
 | [One small clock step let a restored machine lose a payment](consensus/clock-step-hides-a-restored-machine.md) | fixed |
 | [A clock that once stepped let a jump stall five replicas](consensus/clock-step-lets-a-jump-stall-five.md) | fixed |
