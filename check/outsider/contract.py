@@ -14,6 +14,7 @@ from grpc_tools import protoc
 ROOT = Path(__file__).resolve().parents[2]
 OPERATOR = 0
 FIRST_OBSERVER = 7
+DETAILS_RULES, TRIAL_RULES = 4, 9999
 
 
 def _compile():
@@ -64,6 +65,11 @@ def optional(message, field, default=None):
     return getattr(message, field) if message.HasField(field) else default
 
 
+def guards(submission: Any) -> dict[str, int | None]:
+    """What every form of a submission must say alike, beside its requests."""
+    return {name: optional(submission, name) for name in ("timeline", "since")}
+
+
 def transfer(payer, payee, amount, reference=""):
     return pb.Transfer(**{"from": payer}, to=payee, amount=amount, reference=reference)
 
@@ -76,5 +82,5 @@ def requests_in(submission: Any) -> Sequence[Any]:
     if not isinstance(submission, pb.SubmitTransferRequest):
         return submission.requests
     payment = transfer(payer(submission), submission.to, submission.amount, submission.reference)
-    named = {name: optional(submission, name) for name in ("payment_id", "created_s")}
+    named = {name: optional(submission, name) for name in ("payment_id", "created_s", "details")}
     return [pb.Request(seq=submission.seq, transfer=payment, **named)]

@@ -31,10 +31,16 @@ def _leg(stamp: bytes, transfer: pb.Transfer) -> bytes:
     return _hash(2, stamp, proofs.transfer_bytes(transfer))
 
 
+def _with_details(stamp: bytes, request: pb.Request) -> bytes:
+    return _hash(6, stamp, sha256(request.details).digest()) if request.details else stamp
+
+
 def _leaf(salt: bytes, client: int, request: pb.Request) -> bytes:
     number = salt + u64(client, request.seq)
     legs = [_leg(_hash(0, number, bytes([p])), it) for p, it in enumerate(request.linked.transfers, 1)]
-    return _hash(1, _hash(0, number, b"\0"), proofs.operation_bytes(request, legs))
+    id = bytes.fromhex(request.payment_id.replace("-", "")) or bytes(16)
+    stamp = _hash(5, number, id) if request.details else _hash(0, number, b"\0")
+    return _hash(1, _with_details(stamp, request), proofs.operation_bytes(request, legs))
 
 
 @lru_cache(maxsize=256)
@@ -91,7 +97,8 @@ def proves_signer(receipt: pb.Receipt) -> bool:
     it, header, shown = receipt.authorisation, receipt.finality.header, iter(receipt.request.linked.transfers)
     legs = [part if leg.hash else _leg(part, next(shown)) for leg, part in zip(receipt.legs, it.legs, strict=False)]
     leaves, groups = list(it.leaves), list(it.groups)
-    leaves.insert(it.position % GROUP, _hash(1, it.stamp, proofs.operation_bytes(_signed_request(receipt), legs)))
+    stamp = _with_details(it.stamp, receipt.request)
+    leaves.insert(it.position % GROUP, _hash(1, stamp, proofs.operation_bytes(_signed_request(receipt), legs)))
     groups.insert(it.position // GROUP, _hash(3, *leaves))
     root = _hash(4, header.cluster, u64(it.timeline, receipt.member, it.key, it.signature.expires_s), *groups)
     leaf = u64(receipt.path.index - it.position, receipt.member, it.key) + it.signature.ed25519 + u64(*it.approvers)

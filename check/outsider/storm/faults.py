@@ -8,13 +8,16 @@ import errno
 import heapq
 import json
 import shutil
+import signal
 import subprocess
 import time
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from time import monotonic
 
 from ..cluster import REPLICAS
+from ..contract import DETAILS_RULES, TRIAL_RULES
 from ..faults import SLOWDOWN_NS, Faults, GaveUp, others
 from ..load import NO_FLOOD, PATIENCE_S
 from ..proxy import BROKEN, HELD, OPEN
@@ -30,12 +33,21 @@ class Storm(Faults):
 
     cluster: Machines
 
-    def run(self, seconds, kinds=KINDS, disasters=0.0):
+    def run(self, seconds, kinds=KINDS, disasters=0.0, fills_table=False):
         self.paused, self.may_fail, self.leaving, self.revive = set(), set(), set(), set()
         self.floods, end = 1, monotonic() + seconds
         try:
             self.recover()
             self.copy_all()
+            if self.cluster.previous:
+                for step in self.upgrade_all, self.roll_back_all, partial(self.activate, DETAILS_RULES):
+                    until = monotonic() + seconds / 5
+                    while monotonic() < until:
+                        self.round(kinds, False)
+                    step()
+                end = monotonic() + 2 * seconds / 5
+            if fills_table:
+                self.activate(TRIAL_RULES)
             while monotonic() < end:
                 self.round(kinds, self.random.random() < disasters)
         except GaveUp as why:
@@ -169,6 +181,8 @@ class Storm(Faults):
                 self.may_fail.discard(replica)
             self.cluster.start(replica, slowdown_ns=self.random.choice([0, 0, 0, SLOWDOWN_NS]))
             self.note("step", f"up {replica}")
+            if self.cluster.previous:
+                self.note("release", json.dumps({"replica": replica, "is_upgraded": replica in self.cluster.upgraded}))
 
     def wake(self, *replicas):
         self.cluster.resume(*(self.paused & set(replicas)))
@@ -215,8 +229,31 @@ class Storm(Faults):
             self.note("step", f"upgraded: {self.cluster.upgraded}")
             self.up(replica)
             yield self.a_while() / 4
-        if len(self.cluster.upgraded) > 4 and self.random.random() < 0.3:
-            self.signals.activating.value = True
+        if len(self.cluster.upgraded) > 4 and self.random.random() < 0.3 and not self.cluster.previous:
+            self.signals.activating.value = TRIAL_RULES
+
+    def restart_in_turn(self, replicas: set[int]) -> None:
+        """As the runbook says, each is stopped only once the last is ready. It then runs the other release."""
+        for replica in self.random.sample(sorted(replicas), len(replicas)):
+            self.cluster.kill(replica, how=signal.SIGTERM)
+            self.cluster.upgraded ^= {replica}
+            self.up(replica)
+            self.wait(f"replica {replica} is ready", partial(self.cluster.whole, replica))
+        self.note("fault", f"restarted in turn, and upgraded are {self.cluster.upgraded or 'none'}")
+
+    def upgrade_all(self) -> None:
+        self.restart_in_turn(set(REPLICAS) - self.cluster.upgraded)
+
+    def roll_back_all(self) -> None:
+        self.restart_in_turn(set(self.cluster.upgraded))
+
+    def activate(self, rules: int) -> None:
+        self.upgrade_all()
+        self.signals.activating.value = rules
+        self.wait(f"rules {rules} are in force", lambda: self.signals.rules.value >= rules)
+        self.signals.takes_details.value = True
+        self.note("fault", f"rules {rules} are in force")
+        self.recover()
 
     def vouch(self):
         """Disks that have not gone back lose power, and an eager operator vouches for them."""
