@@ -21,7 +21,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::{forgery::Forgeries, silence::Silences};
+use super::{forgery::Forgeries, silence::Silences, stages::Stages};
 use crate::{Counters, Happening};
 
 const HAPPENINGS_MAX: usize = 8;
@@ -37,6 +37,7 @@ pub(crate) struct Metrics {
     pub(crate) usage: Usage,
     pub(crate) forgeries: Forgeries,
     pub(crate) silences: Silences,
+    pub(super) stages: Stages,
     /// That of a recent final state.
     pub(crate) globals: Arc<Mutex<Option<Globals>>>,
     /// Whether that state shows an archiver's mark.
@@ -73,6 +74,7 @@ impl Metrics {
             usage: Usage::default(),
             forgeries: Forgeries::new(),
             silences: Silences::default(),
+            stages: Stages::new(),
             globals: Arc::default(),
             is_archived: Arc::default(),
             answers: Family::default(),
@@ -136,6 +138,7 @@ impl Metrics {
 
     pub(crate) fn answered(&self, member: MemberId, answers: &[Answer], wait: Duration) {
         self.waits.observe(wait.as_secs_f64());
+        self.stages.answered(answers, wait);
         self.latencies.lock().record(member, wait, answers.len());
         let mut settled = 0;
         for answer in answers {

@@ -10,4 +10,5 @@ pub(crate) mod forgery;
 pub(crate) mod metrics;
 mod rounds;
 pub(crate) mod silence;
+mod stages;
 pub(crate) mod threads;

@@ -35,11 +35,14 @@ pub(super) fn of_protocol(
         if vmclock.as_ref().is_some_and(VmClock::has_changed) {
             replica.handle(clock, Event::Restored);
         }
+        let stages = &dispatcher.metrics.stages;
         for (event, _charge) in letters {
+            stages.event(&event);
             replica.handle(clock, event);
         }
         let clock = dispatcher.process_clock.clock();
-        dispatcher.route_all(replica.poll(clock).into_iter().map(Work::from));
+        let commands = replica.poll(clock).into_iter();
+        dispatcher.route_all(commands.inspect(|it| stages.command(it)).map(Work::from));
         if clock.monotonic >= status_due {
             dispatcher.publish(share_handovers(&replica, clock, &dispatcher, &mut level_at));
             *dispatcher.parcel_interval.lock() = replica.parcel_interval();

@@ -17,6 +17,7 @@ use kestrel_server::{Config, Failure, Override};
 use kestrel_types::{ReplicaId, quorum};
 use kestrel_wan::Site;
 use tokio::process::Command;
+use tracing_subscriber::EnvFilter;
 
 pub(super) use self::{batches::ACCEPTED_AFTER_US, injector::Briefing};
 use super::args::ClusterArgs;
@@ -105,7 +106,8 @@ pub fn start_replica(args: &StartArgs) -> Result<()> {
     /// As in `kestrel start`, where it keeps snapshots from faulting their memory in again.
     const PURGE_DELAY_MS: std::ffi::c_long = 150_000;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    tracing_subscriber::fmt().with_ansi(false).init();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).init();
     let config = Config::load(&args.config, &args.set)?;
     let listener = std::os::unix::net::UnixListener::bind(socket_path(config.witness_dir()))?;
     let beside = |gateway| {
