@@ -309,6 +309,7 @@ fn one_site_runs_four_voters_and_checks_the_operations_of_all_sites() {
     let [site] = &report["sites"].as_array().unwrap()[..] else { panic!("{report}") };
     assert_eq!((&site["site"], &site["p99_ms"]), (&6.into(), &report["p99_ms"]));
     assert!(site["p50_ms"].as_f64() >= Some(106.0) && report["payment_p99_ms"].is_number());
+    assert!(report["event_p99_ms"].as_f64() >= Some(68.0) && report["event_max_ms"].is_number());
     let [real, presigned] = [site, &report["presigned"]].map(|it| it["answered"].as_u64().unwrap());
     assert!(real + presigned == report["answered"] && real < presigned);
 }

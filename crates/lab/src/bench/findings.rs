@@ -105,9 +105,10 @@ impl<'a> Findings<'a> {
             stall_ms_max: self.samples().stall_ms(site as u8, self.measured_from_us()..all.end),
         };
         let sites: Vec<_> = self.timed_sites().map(site).collect();
-        let payments =
-            audit.judge.payments.waits(all.clone(), self.measured_from_us(), |_, _| true);
-        let payments = Some(payments).filter(|it| it.offered > 0);
+        let [payments, events] = [&audit.judge.payments, &audit.judge.events].map(|samples| {
+            let waits = samples.waits(all.clone(), self.measured_from_us(), |_, _| true);
+            Some(waits).filter(|it| it.offered > 0)
+        });
         let missing = Some(audit.judge.missing_events).filter(|count| *count > 0);
         let messages: u64 = observed.stats.values().map(|stats| stats.messages).sum();
         let errors = audit.tally.errors.lock();
@@ -163,6 +164,8 @@ impl<'a> Findings<'a> {
                 .map(|bytes| (bytes * 10 / logged) as f64 / 10.0),
             payment_p50_ms: payments.as_ref().map(|it| it.p50_ms),
             payment_p99_ms: payments.map(|it| it.p99_ms),
+            event_p99_ms: events.as_ref().map(|it| it.p99_ms),
+            event_max_ms: events.map(|it| it.max_ms),
             costs: observed.costs.clone(),
             waits: self.overall_waits(),
             floor_ms: floor.wait.as_micros() as f64 / 1e3,

@@ -71,16 +71,27 @@ pub(super) struct Judge {
     pub(super) operations: Samples,
     /// Each offer, from when it was due until both sides knew its outcome.
     pub(super) payments: Samples,
+    /// Each offer and each end of one, from when its cause was due until a feed delivered it.
+    pub(super) events: Samples,
     /// Offers that never ended, and events that a feed never came to.
     pub(super) missing_events: u64,
 }
 
 impl Judge {
     pub(super) fn new(traffic: Arc<dyn Traffic>, members: Members, files: Option<Answers>) -> Self {
-        let [operations, payments] =
-            [(); 2].map(|()| Samples::new(traffic.end_us(), members.sites));
+        let [operations, payments, events] =
+            [(); 3].map(|()| Samples::new(traffic.end_us(), members.sites));
         let (members, last_events) = (Arc::new(members), HashMap::default());
-        Self { traffic, members, last_events, files, operations, payments, missing_events: 0 }
+        Self {
+            traffic,
+            members,
+            last_events,
+            files,
+            operations,
+            payments,
+            events,
+            missing_events: 0,
+        }
     }
 
     /// The log must have been replayed through the place that is told, unless it ends before that.
@@ -192,7 +203,7 @@ impl Judge {
             .map_or(Ok(()), |cells| self.time_offer(row, (sender, due_us), cells, ending))
     }
 
-    /// Times the reaction to an offer, and the whole payment.
+    /// Times the reaction to an offer, the events of both, and the whole payment.
     fn time_offer(
         &mut self,
         row: RowId,
@@ -205,6 +216,9 @@ impl Judge {
             self.missing_events += u64::from(payers_end.truth().is_none());
             let (sender, seen_us) =
                 (self.members.sender(payee), notice.told().map(|(_, at_us)| at_us));
+            if sender == Sender::Clients {
+                self.events.add(self.sample(row, (payee, due_us), &[notice], ending));
+            }
             let reacts = self.traffic.reaction(row).filter(|_| sender != Sender::Nobody);
             if let Some(reacts) = reacts {
                 let presigned_us =
@@ -216,6 +230,14 @@ impl Judge {
                     &[reaction],
                     ending,
                 ));
+                // A reaction that came too late has caused no event.
+                let place = |cell: &Cell| cell.truth().and_then(|(_, verdict)| verdict.place());
+                let is_cause = place(payers_end).is_some() && place(payers_end) == place(reaction);
+                if let Some(reacted_us) = reacted_us.filter(|_| is_cause)
+                    && self.members.sender(payer) == Sender::Clients
+                {
+                    self.events.add(self.sample(row, (payer, reacted_us), &[payers_end], ending));
+                }
                 if let Some(files) = self.files.as_mut().filter(|_| reacted_us.is_some()) {
                     files.add_reaction(&self.traffic.row(row), reaction.told())?;
                 }

@@ -76,6 +76,11 @@ pub struct Report {
     pub(super) payment_p50_ms: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) payment_p99_ms: Option<f64>,
+    /// With `--offers`: from when an offer or a reaction was due until the other side's feed delivered it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) event_p99_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) event_max_ms: Option<f64>,
     pub(super) worst_site_p99_ms: f64,
 }
 
@@ -230,6 +235,12 @@ impl Report {
         }
         if let Some((p50, p99)) = self.payment_p50_ms.zip(self.payment_p99_ms) {
             writeln!(f, "payments until both sides know: p50 {p50:.1} ms, p99 {p99:.1} ms")?;
+        }
+        if let Some((p99, max)) = self.event_p99_ms.zip(self.event_max_ms) {
+            writeln!(
+                f,
+                "events   until the other side reads them: p99 {p99:.1} ms, max {max:.1} ms"
+            )?;
         }
         if let Some(Fed { entries, lag_p50_ms: p50, lag_p99_ms: p99, .. }) = self.feeds {
             writeln!(f, "feeds    {entries} entries, lag p50 {p50:.0} ms, p99 {p99:.0} ms")?;
