@@ -10,6 +10,7 @@
 //!   that a majority's executors report in their heartbeats.
 //! - **A replica that falls behind**, if it is about as fast as the rest or most of the load enters
 //!   through it. Its members wait for its executor, and at the others' rate it would never catch up.
+//!   That only takes from an overload: the load that the cluster was carrying is never held back for one replica.
 //!
 //! A full block holds one *quantum* of an executor's work. A transfer costs about the same in a block of any
 //! size, but waits while all of its block passes through each stage. So blocks stay short under any load.
@@ -55,6 +56,10 @@ const FAST_RATE: u64 = 500_000;
 const CATCH_UP_IN: Duration = Duration::from_millis(200);
 /// But it is no lower than this part of that replica's mean rate.
 const CATCH_UP_RATE_MIN: f64 = 0.8;
+/// Nor than this many times the load from before there was a queue. With no margin, each burst would leave one.
+const LOAD_MARGIN: f64 = 1.25;
+/// A shorter queue at the leader is no sign that members send more than the cluster carries.
+const SHORT_QUEUE: Duration = Duration::from_millis(20);
 /// The time between blocks grows until the executor works for one part in this many.
 const DUTY_DIVISOR: u32 = 2;
 /// A block may always hold this many transfers. A smaller one is mostly overhead, which would
@@ -107,6 +112,13 @@ pub struct Admission {
     pub bottleneck: Bottleneck,
     /// How long all that it has queued takes at that rate.
     pub queue_delay: Duration,
+}
+
+impl Admission {
+    /// Whether the cluster keeps up with its members.
+    pub(crate) fn is_keeping_up(&self) -> bool {
+        self.queue_delay <= SHORT_QUEUE
+    }
 }
 
 /// What the leader knows of one replica.
@@ -165,6 +177,8 @@ pub(crate) struct FlowController {
     own_rates: [u64; REPORT_AGE_HEARTBEATS + 1],
     /// The replica that is waited for, and the rate that lets it catch up.
     straggler: Option<(ReplicaId, u64)>,
+    /// See [`Meter::load`](super::Meter::load).
+    load: u64,
     /// How long a block may take to become final without being late.
     trip: Duration,
     /// What the latency of blocks allows in a trip, in transfers. It is infinite until one is late.
@@ -206,6 +220,7 @@ impl FlowController {
             quorum_rate: 0,
             own_rates: [u64::MAX; _],
             straggler: None,
+            load: 0,
             trip: SLACK,
             window: f64::INFINITY,
             in_flight: VecDeque::new(),
@@ -223,6 +238,10 @@ impl FlowController {
 
     pub(crate) fn set_link_rate(&mut self, rate: Option<u64>) {
         self.limits.link_rate = rate;
+    }
+
+    pub(crate) fn set_load(&mut self, load: u64) {
+        self.load = load;
     }
 
     /// Takes the present [`Capacity::rate`] of the leader's own executor.
@@ -249,7 +268,8 @@ impl FlowController {
             let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
             (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
         };
-        self.straggler = reports.iter().filter_map(limit).min_by_key(|(_, rate)| *rate);
+        let slowest = reports.iter().filter_map(limit).min_by_key(|(_, rate)| *rate);
+        self.straggler = slowest.map(|(id, rate)| (id, rate.max(scale(self.load, LOAD_MARGIN))));
         // The last block may have been paced by a report that was low only for a moment, as that of
         // a replica is which has just been paused.
         self.paced_until = self.paced_until.min(self.pace());

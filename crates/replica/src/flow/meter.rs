@@ -13,6 +13,8 @@ const PRIOR: (f64, f64) = (128.0, 0.000_128);
 const KEPT: f64 = 7.0 / 8.0;
 /// For how many heartbeats the best sample is remembered.
 const PEAK_HEARTBEATS: usize = 16;
+/// The load is measured over this long at least.
+const LOAD_SAMPLE_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -24,6 +26,9 @@ pub(crate) struct Meter {
     finished_at: Duration,
     /// The best sample of each recent heartbeat, the present one first.
     peaks: [u64; PEAK_HEARTBEATS],
+    /// A moment at which the leader had no queue, and the transfers that have been executed since.
+    load_sample: Option<(Duration, u64)>,
+    load: u64,
 }
 
 impl Meter {
@@ -31,6 +36,7 @@ impl Meter {
     pub(crate) fn record(&mut self, now: Duration, since: Duration, transfers: u64) {
         self.count(now, since);
         self.transfers += transfers as f64;
+        self.load_sample.iter_mut().for_each(|(_, executed)| *executed += transfers);
         self.finished_at = now;
         if now > since {
             let sample = transfers as f64 / (now - since).as_secs_f64();
@@ -46,6 +52,21 @@ impl Meter {
         self.busy_seconds *= KEPT;
         self.peaks.rotate_right(1);
         self.peaks[0] = 0;
+    }
+
+    /// Runs at each heartbeat at which the leader has no queue. Between two such moments, what was executed is what
+    /// the members asked for.
+    pub(crate) fn on_no_queue(&mut self, now: Duration) {
+        let (since, executed) = *self.load_sample.get_or_insert((now, 0));
+        if now - since >= LOAD_SAMPLE_TIME {
+            self.load = (executed as f64 / (now - since).as_secs_f64()) as u64;
+            self.load_sample = Some((now, 0));
+        }
+    }
+
+    /// The transfers a second that members sent when the cluster last kept up with them.
+    pub(crate) fn load(&self) -> u64 {
+        self.load
     }
 
     /// When the executor last finished a block.

@@ -323,9 +323,9 @@ impl Log {
         self.unarchived_bytes
     }
 
-    /// Runs at every heartbeat.
-    pub(crate) fn review(&mut self, now: Duration) {
-        self.chain.review(now);
+    /// Runs at every heartbeat, with whether the cluster is known to keep up with its members.
+    pub(crate) fn review(&mut self, is_keeping_up: bool, now: Duration) {
+        self.chain.review(is_keeping_up, now);
     }
 
     /// Whether this replica's own workers are so far behind that it should take no more blocks. Their

@@ -220,8 +220,11 @@ impl Chain {
         self.dispatched.above(self.executed)
     }
 
-    pub(super) fn review(&mut self, now: Duration) {
+    pub(super) fn review(&mut self, is_keeping_up: bool, now: Duration) {
         self.execution.decay(now, self.executing_since());
+        if is_keeping_up {
+            self.execution.on_no_queue(now);
+        }
         let heights =
             [self.offered, self.durable, self.executed, self.dispatched, self.end().height];
         assert!(

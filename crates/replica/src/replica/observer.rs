@@ -217,7 +217,7 @@ impl Replica {
         let cx = &mut self.shell.context();
         let (now, source) = (cx.now, observer::choose_source(cx));
         self.heartbeat_due = now + cx.tuning.heartbeat_interval / SURVEYS_PER_HEARTBEAT;
-        self.log.review(now);
+        self.log.review(false, now);
         self.gateway.expire_reads(cx);
         self.review_storage();
         self.last_heartbeat = Some(self.heartbeat(None));
