@@ -1,9 +1,9 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """Four newcomers copy the history from a single voter, and every link has 8 Mbit/s.
 
-Promised (docs/roster.md): a newcomer can be caught up before it has the whole history. What happens: each paces its
-requests as if it were alone, and final blocks wait at the source behind all their answers. The newcomers fall behind,
-and stop serving. With --control there is no history to copy.
+Promised (docs/roster.md): a newcomer can be caught up before it has the whole history. If each paced its requests
+as if it were alone, final blocks would wait at the source behind all their answers, and the newcomers would stop
+serving. With --control there is no history to copy.
 """
 
 import time

@@ -9,7 +9,7 @@ It was asked for again each second, and the copies queued at the source, ahead o
 
 A request of unknown size is now charged as a full answer. At the default rate that is 17 ms, once. On a link of 2 Mbit/s, a first request that is lost is repeated after 8 s.
 
-Final blocks still share one lane with the history. So several newcomers that copy from one source on a thin link can still delay each other, and a long catch-up still repeats its own requests each second.
-`newcomers_on_a_thin_link_delay_final_blocks.py` shows that with four newcomers at 8 Mbit/s, which stop serving. It is expected to fail.
+Final blocks still share one lane with the history. Four newcomers that copied from one source at 8 Mbit/s therefore stopped serving, since each paced itself as if it were alone (`newcomers_on_a_thin_link_delay_final_blocks.py`).
+A piece now takes a twentieth of a second at most, and an answer that takes over half a second halves the requests that its source may owe.
 
 The tests are `copying_history_on_a_thin_link_stalls_a_majority.py` and, in `crates/node`, `requests_of_unknown_size_are_repeated_no_faster_than_a_thin_link_carries_their_answers`.

@@ -52,7 +52,7 @@ impl<D: Disk> ArchiveWorker<D> {
     /// The worker of one replica in the cluster that has these keys, which booted from this snapshot.
     pub fn new(mut history: History<D>, verifier: Arc<dyn Verifier>, snapshot: Height) -> Self {
         history.set_handovers(verifier.handovers());
-        let (reader, backfill) = (history.reader(), Backfill::new(verifier));
+        let (reader, backfill) = (history.reader(), Backfill::new(verifier, history.options()));
         let (lent, waiting) = (None, Vec::new());
         Self { history, reader, backfill, snapshot, start: snapshot, lent, waiting }
     }
@@ -75,6 +75,8 @@ impl<D: Disk> ArchiveWorker<D> {
         match job {
             ArchiveJob::Append(blocks) => {
                 blocks.iter().try_for_each(|block| self.history.append(block))?;
+                let bytes = blocks.iter().map(|block| block.executed.block.bytes.len()).sum();
+                self.backfill.pace.on_urgent(now, bytes);
                 if let Some(last) = blocks.last() {
                     out(Work::Replica(Event::Archived(last.executed.header.height)));
                 }

@@ -1,13 +1,12 @@
 //! The pace of the bulk lanes.
 //!
 //! A lane of its own keeps a vote from waiting behind a snapshot in a socket, but not in the queue of
-//! the site's uplink, which TCP fills if it is let. So all bulk together gets half of the link.
+//! the site's uplink, which TCP fills if it is let. So all bulk together keeps one [pace](BulkPace).
 //! A [large](large_message_bytes) block or batch counts as bulk in this, so that heartbeats pass it.
 
 use std::{io, sync::Arc, time::Duration};
 
-use kestrel_replica::large_message_bytes;
-use kestrel_types::TokenBucket;
+use kestrel_replica::{BulkPace, large_message_bytes};
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWrite,
@@ -30,22 +29,32 @@ pub(super) struct Pace {
 pub(super) struct BulkLimiter {
     bytes_per_ms: usize,
     process_clock: Instant,
-    bytes: Mutex<TokenBucket>,
+    pace: Mutex<BulkPace>,
 }
 
 impl BulkLimiter {
     pub(super) fn new(link_mbit: u32) -> Self {
         let bytes_per_ms = link_mbit.max(1) as usize * 1000 / 8 / 2;
-        let rate = 1000.0 * bytes_per_ms as f64;
-        let bytes = Mutex::new(TokenBucket::new(rate, rate * SLACK.as_secs_f64()));
-        Self { bytes_per_ms, process_clock: Instant::now(), bytes }
+        let pace = Mutex::new(BulkPace::new(2000 * bytes_per_ms as u64, SLACK));
+        Self { bytes_per_ms, process_clock: Instant::now(), pace }
+    }
+
+    /// Counts a message that is not bulk. A large one is counted as it is written.
+    pub(super) fn on_urgent(&self, bytes: usize) {
+        if bytes < self.large_bytes() {
+            self.pace.lock().on_urgent(self.process_clock.elapsed(), bytes);
+        }
+    }
+
+    fn large_bytes(&self) -> usize {
+        large_message_bytes(2000 * self.bytes_per_ms as u64) as usize
     }
 
     /// What a lane of this class must pace.
     pub(super) fn pace(self: &Arc<Self>, traffic_class: TrafficClass) -> Option<Pace> {
         let bytes_min = match traffic_class {
             TrafficClass::Bulk => 0,
-            TrafficClass::Urgent => large_message_bytes(2000 * self.bytes_per_ms as u64) as usize,
+            TrafficClass::Urgent => self.large_bytes(),
             TrafficClass::Signal => return None,
         };
         Some(Pace { limiter: self.clone(), bytes_min })
@@ -69,9 +78,9 @@ impl BulkLimiter {
 
     /// When this many bytes may be written.
     fn take_turn(&self, now: Instant, bytes: usize) -> Instant {
-        let (mut bucket, time) = (self.bytes.lock(), now - self.process_clock);
-        let wait = bucket.wait_for(time, 0.0);
-        bucket.charge(time, bytes as f64);
+        let (mut pace, time) = (self.pace.lock(), now - self.process_clock);
+        let wait = pace.wait(time);
+        pace.on_bulk(time, bytes);
         now + wait
     }
 }

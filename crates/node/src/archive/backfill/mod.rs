@@ -17,12 +17,12 @@ mod window;
 
 use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
-use kestrel_replica::{Message, Route};
+use kestrel_replica::{BulkPace, Message, Route};
 use kestrel_store::{
     Disk, History, HistoryOptions,
     history::{StoredBlock, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId, RulesVersion, TokenBucket, Verifier, codec};
+use kestrel_types::{Height, ReplicaId, RulesVersion, Verifier, codec};
 use serde::{Deserialize, Serialize};
 
 use self::{meter::Meter, sources::Sources, window::Window};
@@ -33,6 +33,8 @@ const MODESTY: usize = 4;
 /// A request aims at no more than this. Its answer holds up the link, and then the appending of new
 /// blocks, for a few milliseconds.
 const PIECE_BYTES_MAX: usize = 256 << 10;
+/// Nor at more than is copied in one part in this many of a second, since pulled blocks queue behind it.
+const PIECES_PER_SECOND_MIN: u64 = 20;
 /// Requests may go this much ahead of their pace, to make up for a worker that was busy.
 const BURST: Duration = Duration::from_millis(10);
 /// While lower gaps are being filled, one that no peer could fill is tried again this often.
@@ -68,8 +70,8 @@ pub(super) struct Backfill {
     postponed: (BTreeSet<Height>, Duration),
     /// The size of recent blocks, once any have come.
     block_bytes: Option<usize>,
-    /// In seconds of copying at the rate that is allowed.
-    pace: TokenBucket,
+    /// That of the answers, which share this replica's link with the new blocks.
+    pub(super) pace: BulkPace,
     meter: Meter,
     /// The highest anchor that a peer has offered, in case none has the top of the gap.
     offered_anchor: Option<(Height, Route)>,
@@ -78,14 +80,14 @@ pub(super) struct Backfill {
 }
 
 impl Backfill {
-    pub(super) fn new(verifier: Arc<dyn Verifier>) -> Self {
+    pub(super) fn new(verifier: Arc<dyn Verifier>, options: &HistoryOptions) -> Self {
         Self {
             verifier,
             window: None,
             sources: Sources::new(),
             postponed: Default::default(),
             block_bytes: None,
-            pace: TokenBucket::new(1.0, BURST.as_secs_f64()),
+            pace: BulkPace::new(options.copy_bytes_per_second.saturating_mul(2), BURST),
             meter: Meter::default(),
             offered_anchor: None,
             awaited_anchor: None,
@@ -200,9 +202,11 @@ impl Backfill {
         let is_kept = |it: &&mut Window| it.range().is_some_and(|gap| *gap.end() >= oldest);
         let window = self.window.as_mut().filter(is_kept)?;
         let HistoryOptions { message_bytes_max, copy_bytes_per_second, .. } = *history.options();
-        let piece_bytes = PIECE_BYTES_MAX.min(message_bytes_max / MODESTY).max(1);
-        let blocks_max = self.block_bytes.map_or(u64::MAX, |it| piece_bytes.div_ceil(it) as u64);
-        while self.pace.wait_for(now, 0.0).is_zero() {
+        let timely_bytes = (copy_bytes_per_second / PIECES_PER_SECOND_MIN) as usize;
+        let piece_bytes = PIECE_BYTES_MAX.min(timely_bytes).min(message_bytes_max / MODESTY).max(1);
+        let unknown = if timely_bytes < message_bytes_max / MODESTY { 1 } else { u64::MAX };
+        let blocks_max = self.block_bytes.map_or(unknown, |it| piece_bytes.div_ceil(it) as u64);
+        while self.pace.wait(now).is_zero() {
             let choose = |piece: &window::Piece| self.sources.choose(piece.last, &piece.failed);
             let (peer, piece) = window.assign(blocks_max, choose)?;
             let (first, last) = (piece.first, piece.last);
@@ -210,9 +214,9 @@ impl Backfill {
             // An answer of unknown size counts as a full one, or its repeats would pile up on a thin link.
             let full = (message_bytes_max / MODESTY) as u64;
             let bytes = self.block_bytes.map_or(full, |it| (last.above(first) + 1) * it as u64);
-            self.pace.charge(now, bytes as f64 / copy_bytes_per_second as f64);
+            self.pace.on_bulk(now, bytes as usize);
         }
-        Some(now.saturating_add(self.pace.wait_for(now, 0.0)))
+        Some(now.saturating_add(self.pace.wait(now)))
     }
 
     fn on_blocks(&mut self, peer: ReplicaId, blocks: Vec<StoredBlock>, now: Duration) {

@@ -3,6 +3,9 @@
 //!
 //! A peer that is late, lacks the blocks or sends false ones has its latency doubled, and one that
 //! still owes an overdue answer is the last resort.
+//!
+//! Other replicas may be copying from the same peer, and final blocks queue there behind all the answers.
+//! So a slow answer halves the requests that its peer may have outstanding, as a loss does in TCP.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +23,8 @@ const LATENCY_MAX: Duration = Duration::from_secs(10);
 const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 /// The most requests that one peer has outstanding, overdue ones included.
 const REQUESTS_MAX: u32 = 32;
+/// An answer that takes longer than this has waited in a queue.
+const QUEUED_AFTER: Duration = Duration::from_millis(500);
 /// The leader's links are the busiest, so it counts as this many times slower than it is.
 const LEADER_WEIGHT: u32 = 8;
 
@@ -29,6 +34,8 @@ pub(super) struct Sources {
     /// Oldest first.
     requests: Vec<Request>,
     latencies: BTreeMap<ReplicaId, Duration>,
+    /// How many requests a peer may have outstanding, once it has answered any.
+    windows: BTreeMap<ReplicaId, u32>,
     /// The moving average over all peers.
     usual: Duration,
 }
@@ -42,8 +49,8 @@ struct Request {
 
 impl Sources {
     pub(super) fn new() -> Self {
-        let (routes, requests, latencies) = Default::default();
-        Self { routes, requests, latencies, usual: LATENCY_AT_FIRST }
+        let (routes, requests, latencies, windows) = Default::default();
+        Self { routes, requests, latencies, windows, usual: LATENCY_AT_FIRST }
     }
 
     pub(super) fn peers(&self) -> impl Iterator<Item = ReplicaId> {
@@ -61,7 +68,7 @@ impl Sources {
             let (requests, is_late) = (owed().count() as u32, owed().any(|it| it.is_overdue));
             let weight = if Some(peer) == leader { LEADER_WEIGHT } else { 1 };
             let cost = self.latency(peer) * weight * (requests + 1);
-            (requests < REQUESTS_MAX).then_some((peer, (is_late, cost)))
+            (requests < self.window(peer)).then_some((peer, (is_late, cost)))
         };
         let costs = self.peers().filter(|peer| !excluded.contains(peer)).filter_map(cost);
         costs.min_by_key(|(_, cost)| *cost).map(|(peer, _)| peer)
@@ -83,6 +90,9 @@ impl Sources {
         let smoothed = self.latencies.get(&peer).map_or(sample, |old| (*old * 3 + sample) / 4);
         self.latencies.insert(peer, smoothed.max(sample));
         self.usual = (self.usual * 7 + sample) / 8;
+        let owed = self.requests.iter().filter(|it| it.peer == peer).count() as u32;
+        let window = if sample > QUEUED_AFTER { owed / 2 } else { self.window(peer) + 1 };
+        self.windows.insert(peer, window.clamp(1, REQUESTS_MAX));
     }
 
     /// The peer says that it lacks these blocks. Returns where the requests for them end.
@@ -115,6 +125,10 @@ impl Sources {
         self.requests.retain(|request| now - request.sent_at < LATENCY_MAX);
         overdue.iter().for_each(|(peer, _)| self.penalize(*peer));
         overdue
+    }
+
+    fn window(&self, peer: ReplicaId) -> u32 {
+        self.windows.get(&peer).copied().unwrap_or(REQUESTS_MAX)
     }
 
     fn latency(&self, peer: ReplicaId) -> Duration {
