@@ -16,15 +16,15 @@ impl Average {
     }
 }
 
-/// An amount a second, mostly over the last tenth of one.
+/// An amount a second, mostly over the last `MEMORY_MS`.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Rate {
+pub(crate) struct Rate<const MEMORY_MS: u64 = 100> {
     per_second: f64,
     at: Duration,
 }
 
-impl Rate {
-    const MEMORY: Duration = Duration::from_millis(100);
+impl<const MEMORY_MS: u64> Rate<MEMORY_MS> {
+    const MEMORY: Duration = Duration::from_millis(MEMORY_MS);
 
     pub(crate) fn add(&mut self, amount: u64, now: Duration) {
         let per_second = self.decayed(now) + amount as f64 / Self::MEMORY.as_secs_f64();

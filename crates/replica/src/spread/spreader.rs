@@ -30,6 +30,10 @@ const DATAGRAM_OVERHEAD_MAX: f64 = 15e6;
 const LEADER_PART: f64 = 0.75;
 /// Any other gateway forwards at no more than this part of it, since most messages need a first copy too.
 const FORWARD_PART: f64 = 0.55;
+/// If its link's capacity is not known, it forwards what a link of 1 Gbit/s can spread, in bytes a second,
+const UNKNOWN_LINK_RATE: u64 = 55_000_000;
+/// or this many times what it has forwarded for some seconds. So only a load that lasts finds out whether there is more.
+const UNKNOWN_LINK_GAIN: f64 = 1.25;
 /// A gateway that needs no other link yet claims one part in this many of what it forwards.
 const IDLE_DEMAND_DIVISOR: u64 = 4;
 /// The leader takes whatever no other link can, so its virtual queue needs a bound to drain in time.
@@ -41,6 +45,8 @@ pub(crate) struct Spreader {
     /// It is in debt while this gateway's bytes would take more than its share of the leader's link.
     unspread: TokenBucket,
     forwarded: Rate,
+    /// The same, over a longer time.
+    sustained: Rate<2000>,
     /// What carriers and the leader send for this gateway.
     offloaded: Rate,
     /// When each virtual queue will be empty.
@@ -55,16 +61,18 @@ impl Spreader {
         self.map = Some(map.clone());
     }
 
-    /// The bytes a second that this gateway can get to every replica, if its link's capacity is known.
+    /// The bytes a second that this gateway can get to every replica, unless no other takes blocks.
     pub(crate) fn rate_max(&self, leads: bool, cx: &Context<'_>) -> Option<u64> {
-        if !is_link_known(cx) {
-            return None;
-        }
         let takers = || cx.peers.live(cx.now).filter(|(id, _)| cx.peers.takes_blocks(*id, cx.now));
+        takers().next()?;
+        if !is_link_known(cx) {
+            let probing = self.sustained.get(cx.now) as f64 * UNKNOWN_LINK_GAIN;
+            return Some(UNKNOWN_LINK_RATE.max(probing as u64));
+        }
         let own = self.load(leads, cx);
         let all = usable(cx) + takers().map(|(_, it)| share(&own, &it.link)).sum::<f64>();
         let first = usable(cx) * if leads { LEADER_PART } else { FORWARD_PART };
-        takers().next().map(|_| first.min(all / takers().count() as f64) as u64)
+        Some(first.min(all / takers().count() as f64) as u64)
     }
 
     /// What the heartbeats say of this replica's link.
@@ -91,6 +99,7 @@ impl Spreader {
         let part = if leads { LEADER_PART } else { 1.0 };
         let step = time_for(size, (usable(cx) * part) as u64);
         self.forwarded.add(size, now);
+        self.sustained.add(size, now);
         if !leads {
             let most = self.own_until.max(now + FIRST_COPY_QUEUE_MAX + step);
             self.own_until = (self.own_until.max(now) + step).min(most);

@@ -252,11 +252,18 @@ fn a_flood_of_details_does_not_fill_a_link_whose_speed_is_configured() {
     assert_within(beside_a_flood_of_the_longest_details(true), 0..=250);
 }
 
-/// An open bug, which `docs/known-issues.md` lists.
 #[test]
-#[should_panic(expected = "is outside 0..=250 ms")]
 fn a_flood_of_details_does_not_fill_a_link_whose_speed_is_not_configured() {
     assert_within(beside_a_flood_of_the_longest_details(false), 0..=250);
+}
+
+/// At first a gateway forwards 26,700 of these a second on a link whose speed it does not know.
+#[test]
+fn a_lasting_load_finds_out_that_an_unconfigured_link_has_more_than_a_gigabit() {
+    let mut cluster = warm(Setup { details_bytes: 2048, ..large() }, 1000);
+    cluster.run(5000 * MS, |it| it.offer_from(FLOODER, 30_000));
+    let goodput = cluster.goodput(500 * MS, |it| it.member == FLOODER);
+    assert!(goodput >= 29_500, "{goodput} a second");
 }
 
 #[test]
