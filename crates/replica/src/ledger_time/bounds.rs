@@ -200,9 +200,10 @@ impl Bounds {
                 known.is_some() || block.times().is_none() || entry.lead() <= TOLERANCE
             })
         };
-        // A deposed leader's block in the parent's place may have counted the same time. Raft rejects this
-        // append, and the blocks are judged again when they come with their parent.
-        let is_replaced = base.block.height == parent.height && base.block != parent;
+        // A deposed leader's block in the parent's place, or below it, may have counted the same time. Raft rejects
+        // this append, and the blocks are judged again once they follow their parent.
+        let is_replaced = base.block.height == parent.height && base.block != parent
+            || base.block.term < parent.term;
         may_follow(*base) || is_replaced && may_follow(*first)
     }
 

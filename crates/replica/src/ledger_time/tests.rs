@@ -467,3 +467,24 @@ fn a_block_is_not_judged_by_one_that_its_parent_replaces() {
         assert_eq!(voter.hear_leader(Term(2), (id(2, 1), &[new]), clock), expected);
     }
 }
+
+/// Two leaders wake from one pause, and each counts it. The later one's first appends to the other are lost.
+#[test]
+fn a_block_beyond_a_gap_is_not_judged_by_those_of_an_earlier_term() {
+    for (term, elapsed_s, expected) in
+        [(2, 600, Hearing::Heard), (2, 700, Hearing::Refused), (1, 600, Hearing::Refused)]
+    {
+        let mut cluster = Cluster::with_errors(&[0; 3]);
+        let header = Header { time: timestamp(cluster.now - 600 * SECOND), ..Header::default() };
+        let id = |term, height| BlockId { term: Term(term), height: kestrel_types::Height(height) };
+        let time = timestamp(cluster.now);
+        let block = |id, seconds: u32| {
+            let times = BlockTime { time, elapsed_us: micros(seconds * SECOND) };
+            Block { id, bytes: Block::pack(times, &[0; 32], &[]) }
+        };
+        let (own, new) = (block(id(1, 1), 600), block(id(term, 9), elapsed_s));
+        let (clock, voter) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+        voter.follow_blocks((&header, own.id), [&own].into_iter(), clock);
+        assert_eq!(voter.hear_leader(Term(term), (id(term, 8), &[new]), clock), expected);
+    }
+}
