@@ -96,6 +96,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed when requests were bound to their timeline](timelines.md).
 - [Tests that changed with the search for unclaimed payments](unclaimed-payments.md).
 - [The scenario of unconfigured links also runs seed 0](unconfigured-links-on-two-seeds.md).
+- [The oracle of elapsed time, before a ledger's first date](undated-blocks.md). A block without a date need count no time, and must have no open hold.
 - [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).
