@@ -31,6 +31,8 @@ const REQUESTS_PER_BLOCK: u64 = 256;
 /// Raft is left no more than this to send. It is a quarter of a second at a million operations a second, and
 /// the leader must keep it for the few round trips that the hand-over takes.
 const NEAR_BYTES_MAX: usize = 16 << 20;
+/// Execution is given no more blocks than this at once. However small, each may expire thousands of offers.
+const EXECUTING_BLOCKS_MAX: usize = 64;
 /// Nothing more is pulled while this many times what execution may hold is waiting for it.
 const WAITING_FACTOR: usize = 16;
 /// Likewise for ending the catch-up.
@@ -199,7 +201,7 @@ impl CatchUp {
             bytes += block.bytes.len();
             has_room
         });
-        allowed.last().map_or(chain.executed(), |block| block.id.height)
+        allowed.take(EXECUTING_BLOCKS_MAX).last().map_or(chain.executed(), |block| block.id.height)
     }
 
     pub(crate) fn on_final_blocks(
@@ -285,7 +287,6 @@ mod tests {
 
     /// A block without requests can still expire thousands of offers, whose events stay until it is archived.
     #[test]
-    #[should_panic(expected = "only bytes bound a run")]
     fn a_catch_up_executes_few_blocks_at_once_that_may_be_full_of_expiries() {
         let id = |height| BlockId { term: Term(1), height: Height(height) };
         let blocks = (1..=1000).map(|height| Block { id: id(height), bytes: vec![0; 100].into() });

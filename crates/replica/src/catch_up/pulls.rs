@@ -34,7 +34,7 @@ pub(super) struct Pull {
 /// When a request is given up.
 #[derive(Clone, Copy)]
 struct Deadlines {
-    /// If its peer has fallen silent. Only the last answer's time counts towards this.
+    /// If its peer has fallen silent. Heartbeats wait behind an answer only if the link's rate is not configured.
     silent: Duration,
     /// Otherwise. This also allows for the configured rate of the link.
     heard: Duration,
@@ -125,7 +125,8 @@ impl Pulls {
         // Before the first answer, only the configured rate says how long one takes. Bulk gets half of that.
         let expected = tuning.link_bytes_per_second.map(|it| time_for(RANGE_BYTES as u64, it / 2));
         let answer_time = self.answer_time.max(expected.unwrap_or_default());
-        let [silent, heard] = [self.answer_time, answer_time].map(|it| now + TIMEOUT + 2 * it);
+        let blocking_time = if expected.is_some() { Duration::ZERO } else { self.answer_time };
+        let [silent, heard] = [blocking_time, answer_time].map(|it| now + TIMEOUT + 2 * it);
         self.asked.insert(after, (pull, Deadlines { silent, heard }));
         self.sent.push_front((pull, now));
         self.sent.truncate(2 * RANGES_MAX);
@@ -252,7 +253,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it still waits for a dead source")]
     fn a_source_that_dies_after_a_slow_answer_is_soon_given_up() {
         let mut pulls = Pulls::default();
         let first = ask_on_a_thin_link(&mut pulls, 0, Duration::ZERO);
