@@ -35,7 +35,7 @@ On the draft, 8 of 600 `restored-memory` seeds and 1 of 600 `epochs` seeds faile
   The first version repeated only the term and the height, and failed half of all seeds: the simulator forges votes, and late votes are never verified. The vote now comes with its signature, which is checked only if it was forgotten.
 - **A restored leader in doubt took a certificate from a rebooted peer** (118, 170 and 455), and stopped as diverged. It now takes none from a peer that it does not count.
 - **A leader that had lost 3 to 17 ms cut rivals of its forgotten blocks** (40, 167, 196, 424, and `epochs` 562), and stopped as diverged when their certificate came. No peer had a heartbeat to show it. That is a stop, and no payment was lost.
-  It could fetch the certified blocks first, as a leader that has restarted does, and then restart by itself. That was not built.
+  It could fetch the certified blocks first, as a leader that has restarted does, and then restart by itself. That [was built later](../bugs/recovery/restored-leader-stops-as-diverged.md).
 
 After these fixes 3 of 1,000 `restored-memory` seeds fail, and none of 360 `epochs` or 600 `fast-clock` seeds. Seed 247 fails in that last way. In 566 and 899 a restored leader cuts a block with its old date,
 in a term that has ended, and at a height that is already final. That block can never be final, but the oracle judges a date when the block is executed. The oracle was left as it is.

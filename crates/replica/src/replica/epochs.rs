@@ -252,7 +252,7 @@ impl Replica {
         let Some(&ours) = ours.filter(|_| is_comparable) else { return };
         let theirs = handover.certificate.clone();
         if ours != handover.header {
-            return self.halt(Halt::Diverged(Box::new(Divergence { ours, theirs })));
+            return self.on_divergence(Box::new(Divergence { ours, theirs }));
         }
         self.certifier.learn(theirs, chain.final_height());
         let readiness = chain.closing().and_then(|it| it.body.readiness.as_ref());

@@ -112,7 +112,7 @@ impl Replica {
         }
         self.standing() == Standing::Active
             && !self.is_halted
-            && !(self.memory.is_accused() && self.memory.lasting_doubt().is_some())
+            && self.memory.lasting_doubt().is_none()
             && peers.trusted(now) + 1 >= peers.voters().quorum()
             && self.recency.current_at().is_some()
             && !self.health.is_leaderless(now)

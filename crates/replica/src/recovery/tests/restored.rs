@@ -433,6 +433,31 @@ fn a_sound_replica_among_rebooted_peers_with_wrong_clocks_waits_for_a_witness_a_
     }
 }
 
+/// Its peers have all rebooted while it was cut off, and its wall clock is wrong. It reaches the leader and two more,
+/// which take its batches and are too few for it to recover with.
+#[test]
+fn a_gateway_that_stays_in_doubt_sends_its_members_away() {
+    let mut cluster = Cluster::serving();
+    let gateway = cluster.by_role()[6];
+    let others = Vec::from_iter((0..7).filter(|id| *id != gateway));
+    let reaching = |peers: Vec<usize>| {
+        move |it: &Envelope| {
+            let ends = [it.route.from, it.route.to].map(|end| end.replica.index());
+            !ends.contains(&gateway) || ends.iter().any(|id| peers.contains(id))
+        }
+    };
+    for pair in others.chunks(2) {
+        pair.iter().for_each(|id| cluster.reboot(*id));
+        cluster.run_with(ALL, 5 * SECOND, reaching(Vec::new()));
+    }
+    cluster.wall_leads[gateway] = 60 * SECOND;
+    let leader = cluster.status(others[0]).leader.expect("they serve").index();
+    let followers = others.iter().copied().filter(|id| *id != leader);
+    cluster.run_with(ALL, 5 * SECOND, reaching(followers.take(2).chain([leader]).collect()));
+    assert!(cluster.serve(&others) && cluster.evidence(gateway).is_none());
+    assert!(cluster.status(gateway).is_in_doubt && !cluster.serve(&[gateway]));
+}
+
 #[test]
 fn a_replica_whose_six_peers_lose_their_readings_needs_no_vouch_and_restarts_only_if_their_clocks_are_wrong()
  {
@@ -543,6 +568,44 @@ fn a_leader_that_loses_a_moment_makes_no_second_block_final() {
         first.zip(second).is_none_or(|(first, second)| first == second),
         "two blocks are final"
     );
+}
+
+/// No heartbeat leaves the leader between the snapshot and the restore, and the peers' votes come before their
+/// heartbeats can show what it has forgotten.
+#[test]
+fn a_leader_that_cuts_rivals_after_losing_a_moment_restarts_and_one_that_miscomputes_stays_down() {
+    for is_restored in [true, false] {
+        let mut cluster = Cluster::serving();
+        let ids = cluster.by_role();
+        let (leader, height) = (ids[0], cluster.status(ids[0]).ordered.next());
+        let votes = RefCell::new(Vec::new());
+        if !is_restored {
+            let wrong = |it: &mut Block| it.bytes = Block::pack(Timestamp(1 << 60), &[0; 32], &[]);
+            cluster.machines[leader].alter = Some(Box::new(wrong));
+        }
+        cluster.read(leader);
+        cluster.run_with(ALL, 6 * STEP, |it| {
+            let is_for_leader = it.route.to.replica.index() == leader;
+            if is_for_leader && matches!(it.message, Message::Vote(_)) {
+                votes.borrow_mut().push(it.clone());
+            }
+            !is_for_leader && !is_heartbeat(it)
+        });
+        assert_eq!(cluster.status(ids[1]).final_header.height, height);
+        if is_restored {
+            cluster.restore(leader);
+            cluster.pass(&ids[..1], STEP / 5);
+            cluster.read(leader);
+            cluster.run(&ids[..1], 3 * STEP);
+        }
+        votes.take().iter().for_each(|vote| cluster.deliver(vote));
+        cluster.run(ALL, SECOND / 10);
+        match &cluster.machines[leader].halt {
+            Some(Halt::Restored(Restored::Block(at))) => assert!(is_restored && *at == height),
+            Some(Halt::Diverged(_)) => assert!(!is_restored),
+            other => panic!("{other:?}"),
+        }
+    }
 }
 
 #[test]
