@@ -20,6 +20,9 @@ use crate::{
 /// It looks for new jobs after executing this much. Another thread can decode a block only once it has been seen.
 const ROUND_BYTES_MAX: usize = 32 << 10;
 
+/// The replica is told whenever the ledger has grown by this many accounts.
+const ACCOUNTS_STEP: usize = 1 << 16;
+
 /// Takes a result to the replica from any thread.
 pub type Outlet = Arc<dyn Fn(Event) + Send + Sync>;
 
@@ -42,6 +45,8 @@ pub struct ExecutionWorker {
     floor: Height,
     /// Whether it was told that the ledger has forgotten payment ids.
     has_forgotten_ids: bool,
+    /// The accounts that the replica was last told of.
+    accounts: usize,
     slowdown: Duration,
     outlet: Option<Outlet>,
     queue: VecDeque<Queued>,
@@ -73,6 +78,7 @@ impl ExecutionWorker {
             is_checkpoint_sealed: false,
             floor: Height(0),
             has_forgotten_ids: false,
+            accounts: 0,
             schedule: options.schedule,
             slowdown: options.slowdown,
             queue: VecDeque::new(),
@@ -193,6 +199,7 @@ impl ExecutionWorker {
                     out(Work::Archive(ArchiveWork::SyncThen(height, job)));
                 }
                 self.report_retention(out);
+                self.report_growth(out);
             }
             ExecutionWork::Job(ExecutionJob::Install { wanted }) => {
                 self.install(wanted)?;
@@ -200,6 +207,7 @@ impl ExecutionWorker {
                     out(Work::Replica(self.candidates()));
                 }
                 self.report_retention(out);
+                self.report_growth(out);
             }
             ExecutionWork::Job(ExecutionJob::ProveGlobals(height)) => {
                 if let Some(proof) = self.ledger.globals_proof(height) {
@@ -219,6 +227,14 @@ impl ExecutionWorker {
         }
         if floor > std::mem::replace(&mut self.floor, floor) {
             out(Work::Archive(ArchiveWork::Job(ArchiveJob::RaiseFloor(floor))));
+        }
+    }
+
+    fn report_growth(&mut self, out: &mut dyn FnMut(Work)) {
+        let accounts = self.final_state().account_count();
+        if accounts >= self.accounts + ACCOUNTS_STEP {
+            self.accounts = accounts;
+            out(Work::Replica(Event::Accounts(accounts as u64)));
         }
     }
 

@@ -46,8 +46,6 @@ use crate::{
     divergence::Reporter, snapshots, space::Space,
 };
 
-/// Fetching this many accounts takes about as long as pulling and executing one block.
-const ACCOUNTS_PER_BLOCK: u64 = 512;
 const ANY_BLOCK: BlockId = BlockId { term: Term(u64::MAX), height: Height(u64::MAX) };
 
 /// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
@@ -108,8 +106,6 @@ pub fn boot<D: Disk>(
         mut history,
     } = files;
     store.timeline = timeline.clone();
-    let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
-    config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
     let (clocks, witnesses) = log.saved_clocks()?;
     let recovered = Recovered {
         disk_state,
@@ -137,6 +133,7 @@ pub fn boot<D: Disk>(
     let mut space = Space::new(disk, options.space, reader.clone());
     let room = space.review(clock.monotonic, store.newest_bytes())?;
     replica.handle(clock, execution.candidates());
+    replica.handle(clock, Event::Accounts(execution.final_state().account_count() as u64));
     replica.handle(clock, Event::Floor(floor));
     replica.handle(clock, Event::Room(room));
     // That snapshot may be what filled the disk.
