@@ -15,13 +15,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [A block counts two milliseconds too little](consensus/block-counts-two-milliseconds-too-little.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
-| [A gateway in doubt keeps its members waiting](recovery/gateway-in-doubt-keeps-its-members.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -230,7 +228,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
-| [A block counts two milliseconds too little](consensus/block-counts-two-milliseconds-too-little.md) | open |
+| [After a long pause, a follower refused an honest leader's times](consensus/append-beyond-a-gap-is-mistimed.md) | fixed |
+| [A block counts two milliseconds too little](consensus/block-counts-two-milliseconds-too-little.md) | fixed |
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
 | [One small clock step let a restored machine lose a payment](consensus/clock-step-hides-a-restored-machine.md) | fixed |
 | [A clock that once stepped let a jump stall five replicas](consensus/clock-step-lets-a-jump-stall-five.md) | fixed |
@@ -411,7 +410,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | fixed |
 | [`recover` called a later voter's empty disk sound](recovery/empty-later-voter-is-called-sound.md) | fixed |
-| [A gateway in doubt keeps its members waiting](recovery/gateway-in-doubt-keeps-its-members.md) | open |
+| [A gateway in doubt keeps its members waiting](recovery/gateway-in-doubt-keeps-its-members.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | fixed |
 | [`--json` hides a revoked key that is in force again](recovery/json-hides-a-revoked-key-that-is-in-force-again.md) | fixed |
@@ -449,6 +448,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restore overlooks a daily key's own revocation in the logs](recovery/restore-overlooks-a-daily-keys-own-revocation-in-the-logs.md) | fixed |
 | [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | fixed |
 | [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
+| [A leader that was restored by a moment stopped as diverged](recovery/restored-leader-stops-as-diverged.md) | fixed |
 | [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A recovery brought back a listed key of the operator's in silence](recovery/revived-key-of-the-operator.md) | fixed |

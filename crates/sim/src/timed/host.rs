@@ -7,9 +7,9 @@ use kestrel_replica::{
     SnapshotJob, WriteId,
 };
 use kestrel_transport::Output;
-use kestrel_types::{Block, Digest, Height, Record, ReplicaId};
+use kestrel_types::{Block, Digest, FinalBlock, Finality, Height, Record, ReplicaId};
 
-use super::{Cluster, packets::Fate};
+use super::{Cluster, Snapshots, packets::Fate};
 use crate::{
     cpu::Thread,
     event_queue::Moment,
@@ -151,13 +151,38 @@ impl Cluster {
                 self.tell(id, Event::GlobalsProved(Box::new(proof)));
             }
             Command::Archive(job) => self.archive(id, job),
-            Command::Snapshot(SnapshotJob::Fetch(..)) => {
-                self.tell(id, Event::SnapshotFetched(None))
-            }
+            Command::Snapshot(SnapshotJob::Fetch(..)) => self.fetch_snapshot(id),
             Command::Notice(notice) => self.notices.push((id, notice)),
             Command::Halt(_) => self.kill(id),
             _ => {}
         }
+    }
+
+    /// A snapshot is of the newest final block.
+    fn fetch_snapshot(&mut self, id: usize) {
+        let (snapshots, newest) = (self.sites[id].snapshots, self.longest_history().last());
+        let finality = snapshots.and(newest).and_then(|block| {
+            let (header, certificate) = (block.executed.header, block.certificate.clone()?);
+            Some(Box::new(Finality { header, descendants: Vec::new(), certificate }))
+        });
+        let fetched_at = self.now + snapshots.map_or(Duration::ZERO, |it| it.fetch_time);
+        self.deliver_at(fetched_at, id, Event::SnapshotFetched(finality));
+    }
+
+    fn install_snapshot(&mut self, id: usize, height: Height) {
+        let history = self.longest_history()[..height.0 as usize].to_vec();
+        let site = &mut self.sites[id];
+        site.headers.truncate(1);
+        site.headers.extend(history.iter().map(|block| block.executed.header));
+        site.history = history;
+        let Snapshots { load_time, accounts, .. } = site.snapshots.expect("it has fetched one");
+        let loaded_at = self.cpus[id].charge(self.now, Thread::Execution, load_time);
+        self.deliver_at(loaded_at, id, Event::Accounts(accounts));
+        self.tell(id, Event::Archived(height));
+    }
+
+    fn longest_history(&self) -> &[FinalBlock] {
+        self.sites.iter().map(|it| &it.history).max_by_key(|it| it.len()).expect("there are sites")
     }
 
     fn sync(&mut self, id: usize, write: WriteId, records: &[Record]) {
@@ -199,6 +224,7 @@ impl Cluster {
                 let done = self.cpus[id].charge(now, Thread::Archive, cost);
                 self.deliver_at(done, id, Event::Archived(height));
             }
+            ArchiveJob::SkipTo(snapshot) => self.install_snapshot(id, snapshot.header.height),
             ArchiveJob::Resolve(batch) => {
                 self.members.port(ReplicaId(id as u8)).on_resolving(batch.call);
                 self.queue_lookup(id, batch);

@@ -27,7 +27,11 @@ use kestrel_types::{
 use kestrel_wan::Delays;
 
 use self::{host::Happening, load::Banks, packets::Host, workers::Results};
-pub use self::{load::Payment, packets::Packets, site::Site};
+pub use self::{
+    load::Payment,
+    packets::Packets,
+    site::{Site, Snapshots},
+};
 pub use crate::cpu::Costs;
 use crate::{
     cpu::{Cpu, Thread},

@@ -9,6 +9,17 @@ use kestrel_types::{
 
 use crate::{event_queue::Moment, keys::Keys, rng::us};
 
+/// What the snapshots that a site fetches are like.
+#[derive(Clone, Copy)]
+pub struct Snapshots {
+    /// From the request until one is on its disk.
+    pub fetch_time: Duration,
+    /// How long its executor then takes to load that.
+    pub load_time: Duration,
+    /// How many accounts it holds.
+    pub accounts: u64,
+}
+
 /// A replica and its machine.
 pub struct Site {
     /// It neither sends to the other replicas nor hears from them.
@@ -34,6 +45,8 @@ pub struct Site {
     /// Likewise for what it can receive. With this, its pulls are also answered as by a real peer: a few
     /// megabytes at a time, on half of that peer's link.
     pub downlink: Option<u64>,
+    /// Without this, no peer has a snapshot for it.
+    pub snapshots: Option<Snapshots>,
     /// Makes it answer every repeat with *history missing*, as while it is being rebuilt.
     pub lacks_history: bool,
     /// Makes execution compute a wrong state.
@@ -121,6 +134,7 @@ impl Site {
             disk: None,
             uplink: None,
             downlink: None,
+            snapshots: None,
             lacks_history: false,
             corrupt: false,
             halted: false,

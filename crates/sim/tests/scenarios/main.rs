@@ -11,6 +11,7 @@ mod known_bugs;
 mod links;
 mod loss;
 mod members;
+mod one_failure;
 mod overload;
 mod seed;
 mod spread;

@@ -1,0 +1,98 @@
+//! Whichever one machine fails at the peak, nobody waits long, and a replica that lags delays nobody else.
+
+use kestrel_replica::{Notice, Tuning};
+use kestrel_sim::timed::{Cluster, Costs, Setup, Snapshots};
+use rayon::prelude::*;
+
+use super::{Duration, MS, assert_within, seed, worst_latency};
+
+const GIGABIT: u64 = 125_000_000;
+/// Offers and their acceptances.
+const DAILY_RATE: u64 = 120_000;
+
+/// An operation takes the mean of an offer with 300 bytes of details and of its acceptance.
+fn at_the_daily_peak() -> Cluster {
+    let tuning = Tuning { link_bytes_per_second: Some(GIGABIT), ..Tuning::default() };
+    let (costs, reference_bytes, details_bytes) = (Costs::RELEASE, 59, 150);
+    let setup = Setup { tuning, costs, reference_bytes, details_bytes, ..seed::setup() };
+    let mut cluster = Cluster::with(Setup { cores: 8, members: 210, ..setup });
+    for site in &mut cluster.sites {
+        (site.uplink, site.downlink) = (Some(GIGABIT), Some(GIGABIT));
+    }
+    cluster.run(1000 * MS, |it| it.offer(DAILY_RATE));
+    cluster
+}
+
+#[test]
+fn nobody_waits_600_ms_at_the_daily_peak_whichever_machine_dies_or_falls_silent() {
+    let faults = Vec::from_iter((0..7).flat_map(|site| [(site, true), (site, false)]));
+    faults.into_par_iter().for_each(|(site, is_killed)| {
+        let mut cluster = at_the_daily_peak();
+        if is_killed {
+            cluster.kill(site)
+        } else {
+            cluster.pause(site, 10_000 * MS)
+        }
+        cluster.run(1000 * MS, |it| it.offer(DAILY_RATE));
+        cluster.run(1000 * MS, |_| {});
+        let longest = cluster.payments.iter().map(|it| it.latency.unwrap_or(Duration::MAX)).max();
+        println!("site {site}, killed: {is_killed}, {longest:?}");
+        assert_within(longest.unwrap(), 0..=600);
+    });
+}
+
+/// The last site.
+const LAGGARD: usize = 6;
+
+/// 45,000 transfers a second through the other sites.
+fn near_capacity(cluster: &mut Cluster) {
+    let member = cluster.now.as_millis() as u64 % 70;
+    cluster.submit(member as usize % LAGGARD, member, 45);
+}
+
+/// Its executors can do 50,000 transfers a second.
+fn busy(tuning: Tuning) -> Cluster {
+    let mut cluster = Cluster::with(Setup { tuning, ..seed::setup() });
+    cluster.sites.iter_mut().for_each(|site| site.request_time = MS / 50);
+    cluster.run(2000 * MS, near_capacity);
+    cluster
+}
+
+#[test]
+fn a_follower_that_is_a_little_too_slow_for_the_load_does_not_slow_the_others() {
+    let mut cluster = busy(Tuning::default());
+    let since = cluster.now;
+    cluster.sites[LAGGARD].request_time = MS / 43;
+    cluster.run(10_000 * MS, near_capacity);
+    assert_within(worst_latency(&mut cluster, |it| it.made_at >= since), 0..=135);
+}
+
+#[test]
+fn a_replica_that_catches_up_near_capacity_finishes_and_does_not_slow_the_others() {
+    let mut cluster = busy(Tuning { retained_blocks_max: 256, ..Tuning::default() });
+    cluster.sites[LAGGARD].cut_off = true;
+    cluster.run(2000 * MS, near_capacity);
+    cluster.sites[LAGGARD].cut_off = false;
+    let since = cluster.now;
+    cluster.run(25_000 * MS, near_capacity);
+    assert!(cluster.status(LAGGARD).serving);
+    assert_within(worst_latency(&mut cluster, |it| it.made_at >= since), 0..=135);
+}
+
+/// The ledger has grown since its genesis, so an emptied replica learns only from a snapshot how large it is.
+/// More blocks pass while that is loaded than are worth fetching a small one for.
+#[test]
+fn a_replica_fetches_one_snapshot_although_that_takes_long_to_load() {
+    let tuning =
+        Tuning { retained_blocks_max: 256, snapshot_gap_blocks: 1000, ..Tuning::default() };
+    let mut cluster = Cluster::with(Setup { tuning, ..seed::setup() });
+    let snapshots = Snapshots { fetch_time: 3000 * MS, load_time: 5000 * MS, accounts: 2_000_000 };
+    cluster.sites[LAGGARD].snapshots = Some(snapshots);
+    cluster.sites[LAGGARD].cut_off = true;
+    cluster.run(4000 * MS, near_capacity);
+    cluster.sites[LAGGARD].cut_off = false;
+    cluster.run(25_000 * MS, near_capacity);
+    let is_install = |(_, it): &&(_, Notice)| matches!(it, Notice::SnapshotInstalled { .. });
+    assert_eq!(cluster.notices.iter().filter(is_install).count(), 1);
+    assert!(cluster.status(LAGGARD).serving);
+}
