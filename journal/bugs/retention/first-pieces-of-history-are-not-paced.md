@@ -10,6 +10,7 @@ It was asked for again each second, and the copies queued at the source, ahead o
 A request of unknown size is now charged as a full answer. At the default rate that is 17 ms, once. On a link of 2 Mbit/s, a first request that is lost is repeated after 8 s.
 
 Final blocks still share one lane with the history. Four newcomers that copied from one source at 8 Mbit/s therefore stopped serving, since each paced itself as if it were alone (`newcomers_on_a_thin_link_delay_final_blocks.py`).
-A piece now takes a twentieth of a second at most, and an answer that takes over half a second halves the requests that its source may owe.
+A source now puts into one answer what it copies in a twentieth of a second, and an answer that takes over half a second halves the requests that its source may owe.
+Asking for small pieces was not enough: their size is judged by the last blocks, and the newest are nearly empty.
 
 The tests are `copying_history_on_a_thin_link_stalls_a_majority.py` and, in `crates/node`, `requests_of_unknown_size_are_repeated_no_faster_than_a_thin_link_carries_their_answers`.

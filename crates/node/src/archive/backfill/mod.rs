@@ -33,8 +33,8 @@ const MODESTY: usize = 4;
 /// A request aims at no more than this. Its answer holds up the link, and then the appending of new
 /// blocks, for a few milliseconds.
 const PIECE_BYTES_MAX: usize = 256 << 10;
-/// Nor at more than is copied in one part in this many of a second, since pulled blocks queue behind it.
-const PIECES_PER_SECOND_MIN: u64 = 20;
+/// An answer holds no more than is copied in one part in this many of a second, since final blocks queue behind it.
+const ANSWERS_PER_SECOND_MIN: u64 = 20;
 /// Requests may go this much ahead of their pace, to make up for a worker that was busy.
 const BURST: Duration = Duration::from_millis(10);
 /// While lower gaps are being filled, one that no peer could fill is tried again this often.
@@ -201,18 +201,15 @@ impl Backfill {
         let oldest = history.reader().extent().oldest;
         let is_kept = |it: &&mut Window| it.range().is_some_and(|gap| *gap.end() >= oldest);
         let window = self.window.as_mut().filter(is_kept)?;
-        let HistoryOptions { message_bytes_max, copy_bytes_per_second, .. } = *history.options();
-        let timely_bytes = (copy_bytes_per_second / PIECES_PER_SECOND_MIN) as usize;
-        let piece_bytes = PIECE_BYTES_MAX.min(timely_bytes).min(message_bytes_max / MODESTY).max(1);
-        let unknown = if timely_bytes < message_bytes_max / MODESTY { 1 } else { u64::MAX };
-        let blocks_max = self.block_bytes.map_or(unknown, |it| piece_bytes.div_ceil(it) as u64);
+        let piece_bytes = PIECE_BYTES_MAX.min(answer_bytes_max(history.options())).max(1);
+        let blocks_max = self.block_bytes.map_or(u64::MAX, |it| piece_bytes.div_ceil(it) as u64);
         while self.pace.wait(now).is_zero() {
             let choose = |piece: &window::Piece| self.sources.choose(piece.last, &piece.failed);
             let (peer, piece) = window.assign(blocks_max, choose)?;
             let (first, last) = (piece.first, piece.last);
             out(Note::Ask { first, last }.send(self.sources.on_request(peer, last, now)));
             // An answer of unknown size counts as a full one, or its repeats would pile up on a thin link.
-            let full = (message_bytes_max / MODESTY) as u64;
+            let full = (history.options().message_bytes_max / MODESTY) as u64;
             let bytes = self.block_bytes.map_or(full, |it| (last.above(first) + 1) * it as u64);
             self.pace.on_bulk(now, bytes as usize);
         }
@@ -242,6 +239,11 @@ impl Backfill {
     }
 }
 
+fn answer_bytes_max(options: &HistoryOptions) -> usize {
+    let timely_bytes = options.copy_bytes_per_second / ANSWERS_PER_SECOND_MIN;
+    (options.message_bytes_max / MODESTY).min(timely_bytes as usize)
+}
+
 /// A read that merely failed, damage that has yet to be repaired, or a block that an unreadable file may hold
 /// gets no answer, so that the peer asks again.
 fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Option<Note> {
@@ -265,7 +267,7 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Opti
             }
             _ => break,
         }
-        if bytes >= history.options().message_bytes_max / MODESTY {
+        if bytes >= answer_bytes_max(history.options()) {
             break;
         }
     }
