@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from .contract import pb
 from .model import Movement, Position, require
+from .notices import LedgerWithNotices
 from .offers import Name, Offer
-from .returns import LedgerWithReturns
 
 
 class Tally(NamedTuple):
@@ -26,7 +26,7 @@ class Tally(NamedTuple):
         return pb.PositionTotals(balance=self.issued - self.withdrawn - net, net_debit=net - self.settled)
 
 
-class LedgerWithDays(LedgerWithReturns):
+class LedgerWithDays(LedgerWithNotices):
     """For a ledger on which no day was closed before the check began."""
 
     def __init__(self) -> None:
