@@ -151,6 +151,24 @@ def test_it_signs_and_reads_details(language: str, tmp_path: Path) -> None:
             assert recorded and recorded.operation == Transfer(PAYER, PAYEE, 5, "rent", text.encode())
 
 
+def test_it_sends_and_reads_a_recall(language: str, tmp_path: Path) -> None:
+    """Only the example in TypeScript has notices. The others must read past one."""
+    paid, offered = str(uuid.uuid4()), str(uuid.uuid4())
+    with (
+        founded(tmp_path, 1) as live,
+        live.client(1) as bank,
+        example(language, live, live.key_path(2), "accept") as payee,
+    ):
+        assert next_words(payee) == "waiting for offers".split()
+        assert bank.pay(paid, Transfer(PAYER, PAYEE, 1)).settled
+        with example("typescript", live, live.key_path(1), "recall") as payer:
+            assert " settled " in payer.communicate(f"{uuid.uuid4()} {paid} 2 DUPL")[0]
+        if language == "typescript":
+            assert next_words(payee) == f"{paid} recall from member 1 DUPL".split()
+        bank.offer(offered, Transfer(PAYER, PAYEE, 1), 1000 * PATIENCE_S)
+        assert next_words(payee)[:2] == [offered, "settled"]
+
+
 def test_it_pays_once_after_the_floor_has_risen(language: str, tmp_path: Path) -> None:
     def pay(since: int) -> str:
         with example(language, live, live.key_path(1), "pay", str(since)) as process:

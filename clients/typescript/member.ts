@@ -22,7 +22,8 @@ const CALL_TIMEOUT_MS = 40_000;
 
 // `since` is a checked token from before any of the payments was first sent.
 const [profilePath, keyPath, command, since] = process.argv.slice(2);
-if (command !== "pay" && command !== "accept") throw new Error("usage: member PROFILE KEY_FILE accept | pay [SINCE]");
+const commands: Record<string, () => Promise<void>> = { pay, accept, recall };
+if (!Object.hasOwn(commands, command)) throw new Error("usage: member PROFILE KEY_FILE accept | pay|recall [SINCE]");
 const profile = parse(readFileSync(profilePath, "utf8"), { integersAsBigInt: true }) as Profile;
 const signer = new Signer(readFileSync(keyPath, "utf8"), profile.cluster);
 setGlobalDispatcher(new Agent({ connect: { ca: profile.ca_certificate } }));
@@ -82,11 +83,23 @@ async function pay(): Promise<void> {
   }
 }
 
+async function recall(): Promise<void> {
+  for await (const line of createInterface({ input: process.stdin })) {
+    if (!line.trim()) continue;
+    const words = /^(\S+) (\S+) (\d+) (\w{4})$/.exec(line.trim());
+    if (!words) throw new Error(`expected UUID PAYMENT_UUID PAYEE_MEMBER REASON: ${line}`);
+    const [, id, payment_id, to, reason] = words;
+    const notify = { to, payer: signer.member, payment_id, kind: "recall", reason } as const;
+    await submit(id, { payment_id: id, created_s: Math.floor(Date.now() / 1000), notify });
+  }
+}
+
 async function accept(): Promise<void> {
   // A bank would save the cursor after each page, and resume from it. Without one the feed starts now.
   let cursor: Schemas["Cursor"] | undefined;
   for (;;) {
-    const query = { only_events: true, "cursor.height": cursor?.height, "cursor.index": cursor?.index };
+    const place = { "cursor.height": cursor?.height, "cursor.index": cursor?.index };
+    const query = { only_events: true, with_notices: true, ...place };
     const page: Schemas["FeedPage"] = await call((api) => api.GET("/v1/feed", { params: { query } }));
     if (!cursor) console.log("waiting for offers");
     for (const { event, details } of page.events ?? []) {
@@ -97,6 +110,8 @@ async function accept(): Promise<void> {
         console.error(payment_id, "details", Buffer.from(details, "hex").toString().replace(/\p{C}/gu, "\ufffd"));
       await submit(payment_id, { accept: { payer, payment_id } });
     }
+    for (const { from, notice } of page.notices ?? [])
+      console.log(notice.payment_id, notice.kind, `from member ${from}`, notice.reason ?? "");
     cursor = page.next;
   }
 }
@@ -104,5 +119,4 @@ async function accept(): Promise<void> {
 const { timeline = "0" } = await call((api) =>
   api.GET("/v1/clients/{client}", { params: { path: { client: "0" }, query: { even_if_retired: true } } }),
 );
-if (command === "pay") await pay();
-else await accept();
+await commands[command]();

@@ -8,11 +8,13 @@ export type Request = components["schemas"]["Request"];
 
 /** What precedes an Ed25519 private key in PKCS #8. */
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
+const NOTICE_KINDS = ["recall", "recall_refusal", "inquiry", "information"];
 
 /** Signs batches of one request that has no number, as docs/signing.md describes. */
 export class Signer {
   /** The only form of the key that a replica may see. */
   readonly bearer: string;
+  readonly member: string;
   readonly #identity: Uint8Array;
   readonly #key: KeyObject;
   readonly #cluster: Uint8Array;
@@ -24,6 +26,7 @@ export class Signer {
     const [, member, keyId, seed] = parts;
     const secret = deriveKey("kestrel bearer secret v1", hex(seed));
     this.bearer = `kestrel_${member}_${keyId}_${Buffer.from(secret).toString("hex")}`;
+    this.member = member;
     this.#identity = u64(member, keyId);
     this.#key = createPrivateKey({ key: hex(PKCS8_PREFIX + seed), format: "der", type: "pkcs8" });
     this.#cluster = hex(cluster);
@@ -48,13 +51,19 @@ export class Signer {
   }
 }
 
-/** Covers an acceptance, and a transfer with a payment id. docs/receipts.md has the others. */
-function encode({ accept, transfer, payment_id, created_s }: Request): Uint8Array[] {
+/** Covers an acceptance, and a transfer or a notice with a payment id. docs/receipts.md has the others. */
+function encode({ accept, transfer, notify, payment_id, created_s }: Request): Uint8Array[] {
   if (accept) return [u8(57), u64(accept.payer), uuid(accept.payment_id)];
-  if (!transfer || !payment_id || !created_s) throw new Error("this operation has no encoding here");
+  if (!payment_id || !created_s) throw new Error("this operation needs a payment id and its creation time");
+  const id = [u8(45), uuid(payment_id), u64(created_s)];
+  if (notify) {
+    const kind = u8(1 + NOTICE_KINDS.indexOf(notify.kind));
+    const reason = notify.reason ? Buffer.from(notify.reason) : new Uint8Array(4);
+    return [...id, u8(113), u64(notify.to, notify.payer), uuid(notify.payment_id), kind, reason];
+  }
+  if (!transfer) throw new Error("this operation has no encoding here");
   const text = Buffer.from(transfer.reference ?? "");
   const reference = text.length ? [u8(1), u64(text.length), text] : [u8(0)];
-  const id = [u8(45), uuid(payment_id), u64(created_s)];
   return [...id, u8(0), u64(transfer.from, transfer.to, transfer.amount), ...reference];
 }
 

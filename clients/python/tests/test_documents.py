@@ -27,6 +27,7 @@ DOCUMENTS = [
     ROOT / "docs/offers.md",
     ROOT / "docs/clearing.md",
 ]
+DOCUMENTS += [ROOT / "docs/notices.md"]
 DOCUMENTS += [ROOT / "docs/returns.md", ROOT / "docs/files.md", ROOT / "docs/files-parties.md"]
 BLOCK = re.compile(r"^(<!-- not run.*\n)?```(\w+)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_AN_EXAMPLE = re.compile(r"(--|kestrel) dev\b|pip install|cargo (test|build)|kestrel-lab|\.ci/")

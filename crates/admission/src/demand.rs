@@ -55,7 +55,9 @@ impl Cost {
             }
             bytes += match request.operation.inner() {
                 Operation::Admin(admin) => COMMAND_BYTES.max(codec::encoded_len(admin)),
-                Operation::Withdraw(_) | Operation::Return(_) => COMMAND_BYTES,
+                Operation::Withdraw(_) | Operation::Return(_) | Operation::Notify(_) => {
+                    COMMAND_BYTES
+                }
                 Operation::Reject { .. } => REASON_BYTES,
                 Operation::Offer { transfer, .. } => {
                     OFFER_END_BYTES + transfer.reference.as_deref().map_or(0, str::len)

@@ -32,7 +32,7 @@ impl From<&LedgerEvent> for pb::Event {
             EventKind::OfferEnded(_, OfferEnd::Rejected(reason)) => {
                 wire.reason = Some(reason.to_string());
             }
-            EventKind::Withdrawn | EventKind::OfferEnded(..) => {}
+            EventKind::Withdrawn | EventKind::OfferEnded(..) | EventKind::Notified(_) => {}
         }
         Self { kind: pb::EventKind::from(event.kind).into(), ..wire }
     }
@@ -49,6 +49,8 @@ impl From<EventKind> for pb::EventKind {
             EventKind::OfferEnded(_, OfferEnd::Rejected(_)) => Self::Rejected,
             EventKind::OfferEnded(_, OfferEnd::Expired) => Self::Expired,
             EventKind::OfferEnded(_, OfferEnd::Cancelled) => Self::Cancelled,
+            // It goes as a `FeedNotice`.
+            EventKind::Notified(_) => Self::Unspecified,
         }
     }
 }

@@ -154,6 +154,7 @@ impl From<&Request> for pb::Request {
                 payment_id: id.to_string(),
                 reason: reason.to_string(),
             })),
+            Operation::Notify(it) => Wire::Notify(Box::new(it.as_ref().into())),
             Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
             Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
             Operation::Return(it) => Wire::ReturnPayment(Box::new(pb::Return {
@@ -212,6 +213,10 @@ impl TryFrom<pb::Request> for Request {
             Wire::ReturnPayment(_) if request.payment_id.is_none() => {
                 return Err(Invalid("a return needs a `payment_id` of its own"));
             }
+            Wire::Notify(_) if request.payment_id.is_none() => {
+                return Err(Invalid("a notice needs a `payment_id` of its own"));
+            }
+            Wire::Notify(it) => Operation::Notify(Box::new((*it).try_into()?)),
             Wire::ReturnPayment(it) => Operation::from(Return {
                 transfer: required(it.transfer)?,
                 payer: MemberId(it.payer),
@@ -241,7 +246,11 @@ impl TryFrom<pb::Request> for Request {
         let operation = match details(request.details)? {
             None => operation,
             Some(details) if operation.takes_details() => operation.with_details(details),
-            Some(_) => return Err(Invalid("only a transfer, an offer or a return has `details`")),
+            Some(_) => {
+                return Err(Invalid(
+                    "only a transfer, an offer, a return or a notice has `details`",
+                ));
+            }
         };
         let id = request.payment_id.as_deref().map(payment_id).transpose()?;
         Ok(Self { seq: Seq(request.seq), operation: identify(operation, id, request.created_s)? })

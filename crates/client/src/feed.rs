@@ -10,13 +10,13 @@ use kestrel_api::{
     pb::{self, ProblemCode},
 };
 use kestrel_types::{
-    AccountId, Amount, ClientId, Details, Effect, Height, LedgerEvent, MemberId, Outcome,
+    AccountId, Amount, ClientId, DayClose, Details, Effect, Height, LedgerEvent, MemberId, Outcome,
     PaymentId, Place, ReplicaId, Request, ReturnOf, Timestamp,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status, Streaming};
 
-use crate::{Client, Error, call::ledger, grace::Grace};
+use crate::{Client, Error, FeedNotice, call::ledger, grace::Grace};
 
 /// How long a replica waits for news before it sends an empty page.
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(1);
@@ -95,6 +95,10 @@ pub struct FeedPage {
     pub entries: Vec<FeedEntry>,
     /// Likewise.
     pub events: Vec<FeedEvent>,
+    /// Likewise, those that the member was sent. Its own are among the entries.
+    pub notices: Vec<FeedNotice>,
+    /// The business days that were closed. Each follows all else of its block.
+    pub closes: Vec<DayClose>,
 }
 
 /// A reader of the member's entries. It reads only as fast as it is asked to.
@@ -151,6 +155,7 @@ impl Client {
             cursor: Some(cursor.into()),
             to_height: Some(last.0),
             only_client: Some(number),
+            with_notices: Some(true),
             ..Default::default()
         };
         let is_missing = AtomicBool::new(false);
@@ -191,13 +196,13 @@ impl Feed {
         Ok(self.next_page().await?.entries)
     }
 
-    /// Has the replicas leave out the entries, for a reader that needs only the events.
+    /// Has the replicas leave out the entries, for a reader that needs only the events, the notices and the closes.
     #[must_use]
     pub fn only_events(self) -> Self {
         Self { only_events: true, lacked_observer: false, pages: None, ..self }
     }
 
-    /// As [`next`](Self::next), with the events too.
+    /// As [`next`](Self::next), with the events, the notices and the closes too.
     pub async fn next_page(&mut self) -> Result<FeedPage, Error> {
         if self.lacked_observer && self.client.observer().is_some() {
             self.pages = None;
@@ -226,9 +231,14 @@ impl Feed {
         // The stream has moved past this page and the cursor has not, so the two must part.
         let (page, next) = decode(page).inspect_err(|_| self.pages = None)?;
         self.cursor = next;
-        let last_entry = page.entries.last().map(|it| it.place);
-        if let Some(last) = last_entry.max(page.events.last().map(|it| it.place)) {
-            self.client.observe(last.height.0);
+        let heights = [
+            page.entries.last().map(|it| it.place.height),
+            page.events.last().map(|it| it.place.height),
+            page.notices.last().map(|it| it.place.height),
+            page.closes.last().map(|it| it.height),
+        ];
+        if let Some(last) = heights.into_iter().flatten().max() {
+            self.client.observe(last.0);
         }
         Ok(page)
     }
@@ -241,6 +251,7 @@ impl Feed {
             only_events: self.only_events.then_some(true),
             takes_event_columns: Some(true),
             takes_directory_commands: Some(true),
+            with_notices: Some(true),
             ..Default::default()
         };
         let grace = self.client.0.grace.begin::<pb::FeedRequest>();
@@ -281,7 +292,9 @@ fn decode(page: pb::FeedPage) -> Result<(FeedPage, Cursor), Invalid> {
             FeedEvent { place: Place { height, index: event.index }, time, event, details }
         }));
     }
-    Ok((FeedPage { entries, events }, next.into()))
+    let notices = page.notices.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?;
+    let closes = page.closes.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?;
+    Ok((FeedPage { entries, events, notices, closes }, next.into()))
 }
 
 pub(crate) fn event(wire: pb::FeedEvent) -> Result<FeedEvent, Invalid> {

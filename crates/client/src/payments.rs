@@ -4,8 +4,8 @@ use kestrel_api::pb;
 use kestrel_types::{Height, MemberId, Operation, PaymentId, ReadToken, Seq, TimelineId};
 
 use crate::{
-    Client, Decision, Error, FeedEntry, FeedEvent, Freshness, Recorded, Since, call::ledger, feed,
-    protocol::Origin, since::SinceFields,
+    Client, Decision, Error, FeedEntry, FeedEvent, FeedNotice, Freshness, Recorded, Since,
+    call::ledger, feed, protocol::Origin, since::SinceFields,
 };
 
 /// Which payments to find.
@@ -29,6 +29,12 @@ impl PaymentSearch {
         Self(pb::FindPaymentsRequest { payer: Some(payer.0), ..self.0 })
     }
 
+    /// With the notices about them, and any notice that has the id as its own.
+    #[must_use]
+    pub fn with_notices(self) -> Self {
+        Self(pb::FindPaymentsRequest { with_notices: Some(true), ..self.0 })
+    }
+
     /// Only those above this checked token or height. One that a recovery may have lost counts as the last height
     /// that was kept.
     #[must_use]
@@ -44,6 +50,8 @@ pub struct FoundPayments {
     pub entries: Vec<FeedEntry>,
     /// Likewise.
     pub events: Vec<FeedEvent>,
+    /// Likewise, [if asked for](PaymentSearch::with_notices). The member's own are among the entries.
+    pub notices: Vec<FeedNotice>,
     /// The first retained height, if older history is past retention and may have had more.
     pub truncated_before: Option<Height>,
 }
@@ -132,7 +140,7 @@ impl Client {
         search: PaymentSearch,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        let search = search.sent_by(self.identity().member);
+        let search = search.sent_by(self.identity().member).with_notices();
         let found = self.find_payments(&search, freshness).await?;
         let uses = found.entries.into_iter().filter_map(|FeedEntry { sent, place, .. }| {
             let sent = sent.filter(|sent| sent.request.operation.payment_id() == Some(id))?;
@@ -167,8 +175,12 @@ impl Client {
             for event in page.events {
                 found.events.push(feed::event(event)?);
             }
-            let last =
-                found.entries.last().map(|it| it.place).max(found.events.last().map(|it| it.place));
+            for notice in page.notices {
+                found.notices.push(notice.try_into()?);
+            }
+            let last = found.entries.last().map(|it| it.place);
+            let last = last.max(found.events.last().map(|it| it.place));
+            let last = last.max(found.notices.last().map(|it| it.place));
             self.finish_read(read, last.map_or(0, |place| place.height.0).max(page.height));
             found.truncated_before = found.truncated_before.or(page.truncated_before.map(Height));
             cursor = page.next;

@@ -20,8 +20,7 @@ fn voided(date: u64, payer: MemberId, id: PaymentId) -> Name {
 }
 
 impl Model {
-    fn stage(&self, sent: &Return) -> PaymentStage {
-        let (payer, id) = (sent.payer, sent.of.payment_id);
+    fn stage(&self, (payer, id): (MemberId, PaymentId)) -> PaymentStage {
         if self.offers.iter().any(|it| (it.payer, it.id) == (payer, id)) {
             PaymentStage::Offered
         } else if self.remembers(payer, id) {
@@ -31,13 +30,17 @@ impl Model {
         }
     }
 
-    pub(crate) fn needs_search(&self, sent: &Return, evidence: Option<Evidence>) -> bool {
+    pub(crate) fn needs_search(
+        &self,
+        sent: (MemberId, PaymentId),
+        evidence: Option<Evidence>,
+    ) -> bool {
         evidence.is_none_or(|it| it.found().is_none() && it != Evidence::Absent(self.stage(sent)))
     }
 
     /// Adds its payment's stage to the effect of a return that is over bound.
     pub(crate) fn with_stage(&self, effect: Effect, operation: &Operation) -> Effect {
-        match (effect, operation.as_return()) {
+        match (effect, operation.earlier_payment()) {
             (Effect::OverBound, Some(sent)) => Effect::HeldBack(self.stage(sent)),
             _ => effect,
         }
@@ -45,6 +48,10 @@ impl Model {
 
     fn is_in_copy(&self) -> bool {
         self.header.id().required_timeline(self.header.cluster, self.header.rules).is_none()
+    }
+
+    pub(crate) fn is_void(&self, date: u64, payer: MemberId, id: PaymentId) -> bool {
+        self.is_in_copy() && self.returns.iter().any(|one| one.0 == voided(date, payer, id))
     }
 
     /// For a request that has not settled. If it had before a cut, its returns in the copies must fail.
@@ -72,8 +79,7 @@ impl Model {
             own_affairs?;
         }
         let Original { amount, date } = original.ok_or(UnknownPayment)?;
-        let void = voided(date.0, sent.payer, sent.of.payment_id);
-        let is_void = self.is_in_copy() && self.returns.iter().any(|one| one.0 == void);
+        let is_void = self.is_void(date.0, sent.payer, sent.of.payment_id);
         refuse_if([(date.0 > now || is_void, UnknownPayment)])?;
         let name = (date.0, sender, transfer.from, transfer.to, sent.of.payment_id);
         let before: u128 = self.returns.iter().filter(|one| one.0 == name).map(|one| one.1).sum();

@@ -35,6 +35,7 @@ impl Model {
         }
         match operation.inner() {
             Operation::Return(it) => self.return_payment(sender, it, self.original),
+            Operation::Notify(it) => self.notify(sender, operation.payment_id(), it),
             Operation::Transfer(one) => {
                 self.may_pay(sender, one)?;
                 refuse_if([(!self.takes_transfer(one), UnknownPayee)]).map(|()| self.pay(one))

@@ -165,6 +165,8 @@ impl Traffic {
             days.is_some().then(|| crate::day_traffic::batch_of_models(height, self.now, MEMBERS));
         let detailed = detail_traffic::batch(self.now ^ height.0 << 32, Timestamp(time))
             .filter(|_| days.is_some());
+        let notices = crate::notices::batch(self.now ^ height.0 << 32, Timestamp(time))
+            .filter(|_| days.is_some());
         let directory = crate::directory::batch(height, self.now).filter(|_| days.is_some());
         let batches: Vec<_> = days
             .into_iter()
@@ -175,6 +177,7 @@ impl Traffic {
             .chain(models)
             .chain(detailed)
             .chain(directory)
+            .chain(notices)
             .collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,

@@ -20,8 +20,8 @@ const showAt = async ({ height, index }) =>
 
 /** Each member has ids of its own, and an offer has its end too, so an id can have several receipts. */
 async function showPayments(id) {
-  const { entries, events = [], next, truncated_before } = await ask(`v1/payments?payment_id=${id}`);
-  const byPlace = new Map([...entries, ...events].map((it) => [`${it.height}/${it.index}`, it]));
+  const { entries, events = [], notices = [], next, truncated_before } = await ask(`v1/payments?payment_id=${id}&with_notices=true`);
+  const byPlace = new Map([...entries, ...events, ...notices].map((it) => [`${it.height}/${it.index}`, it]));
   const places = [...byPlace.values()].sort((a, b) => a.height - b.height || a.index - b.index);
   if (places.length === 0) throw new Error("No payment has that id.");
   const shown = element("div", "");
@@ -95,6 +95,7 @@ function proven({ request, event, verdict, refusal }) {
   if (verdict !== "settled") return ["bad", `refused: ${refusal}; nothing paid`];
   if (request.hold) return ["warn", "held; nothing paid, and it may have ended since"];
   if (request.offer) return ["warn", "offered; nothing paid, and it may have ended since"];
+  if (request.notify) return ["dim", "notified; nothing paid"];
   if (request.withdraw) return ["dim", "withdrawn"];
   if (request.release) return ["warn", "released; nothing paid"];
   return request.admin ? ["dim", "administered"] : ["good", "settled"];
@@ -115,6 +116,10 @@ function describe({ request, event, legs, currency }) {
   if (request.return_payment) {
     const { payment_id, reason, transfer } = request.return_payment;
     return [`return of ${payment_id} for ${reason}: ${payment(transfer, currency)}`];
+  }
+  if (request.notify) {
+    const { to, payer, payment_id, kind, reason } = request.notify;
+    return [`${kind.replace("_", " ")}${reason ? ` for ${reason}` : ""} to member ${to}, about payment ${payment_id} of member ${payer}`];
   }
   if (request.offer) return [`offer for ${count(request.offer.lifetime_ms)} ms: ${payment(request.offer.transfer, currency)}`];
   if (linked) return linked.transfers.map((one, leg) => payment(one, legs[leg].currency));

@@ -191,6 +191,7 @@ impl Need {
             | Operation::Reject { .. }
             | Operation::Withdraw(_)
             | Operation::Return(_)
+            | Operation::Notify(_)
             | Operation::Release(_) => return if is_operator { Self::Full } else { Self::Daily },
         };
         match **admin {

@@ -44,7 +44,7 @@ impl Block {
     /// Members may have been told this block's `effects`, and have replaced what did not settle. So each batch
     /// says which of its requests those were, and they do not settle in the copy either.
     ///
-    /// `left_out` gathers the payments that the cut has dropped so far. Their returns are refused.
+    /// `left_out` gathers the payments that the cut has dropped so far. Their returns and notices are refused.
     pub fn copy_without(
         &self,
         (cluster, rules): (ClusterId, RulesVersion),
@@ -64,7 +64,7 @@ impl Block {
                 required.is_none_or(|it| it == batch.timeline) && !batch.relies_on(&revoked);
             for (effect, at) in effects.by_ref().take(batch.requests.len()).zip(0..=u16::MAX) {
                 let operation = &batch.requests[usize::from(at)].operation;
-                let returned = operation.as_return().map(|it| (it.payer, it.of.payment_id));
+                let returned = operation.earlier_payment();
                 let refusal = match effect {
                     Effect::Recorded(Outcome::Settled)
                         if returned.is_some_and(|it| left_out.contains(&it)) =>

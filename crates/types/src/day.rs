@@ -150,6 +150,19 @@ pub struct ClosedDay {
     pub money: Vec<(Currency, Amount)>,
 }
 
+/// What a member's feed says of a close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DayClose {
+    /// The day's last block.
+    pub height: Height,
+    /// The time of that block.
+    pub time: Timestamp,
+    /// See [`Day::number`].
+    pub number: u64,
+    /// The date under which the day was closed.
+    pub date: BusinessDate,
+}
+
 /// The sums of all members' [`DayPosition`]s in one currency.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[expect(missing_docs, reason = "as in a position")]

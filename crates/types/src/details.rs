@@ -161,9 +161,9 @@ impl Operation {
         }
     }
 
-    /// Whether it is a transfer, an offer or a return, with no id and no details yet.
+    /// Whether it is a transfer, an offer, a return or a notice, with no id and no details yet.
     pub fn takes_details(&self) -> bool {
-        self.takes_currency() || matches!(self, Self::InCurrency(_))
+        self.takes_currency() || matches!(self, Self::InCurrency(_) | Self::Notify(_))
     }
 
     /// Its details, if it has any.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Currency, Executed, HoldId, MemberId, OfferEnd, Payment, PaymentId,
-    Reference, Transfer,
+    AccountId, Amount, Currency, Executed, HoldId, MemberId, NoticeSummary, OfferEnd, Payment,
+    PaymentId, Reference, Transfer,
 };
 
 /// The most holds that expire in one block, of all members together.
@@ -51,6 +51,9 @@ pub enum EventKind {
     },
     /// The offer of this id ended.
     OfferEnded(PaymentId, OfferEnd),
+    /// The payer sent the payee a [notice](LedgerEvent::notice), whose own id is the reference. The two are only its
+    /// sender and its reader, and no money is concerned. The API gives such an event as a notice, never as an event.
+    Notified(NoticeSummary),
 }
 
 impl EventKind {
@@ -64,6 +67,7 @@ impl EventKind {
             Self::OfferEnded(_, OfferEnd::Rejected(_)) => "rejected",
             Self::OfferEnded(_, OfferEnd::Expired) => "expired",
             Self::OfferEnded(_, OfferEnd::Cancelled) => "cancelled",
+            Self::Notified(_) => "notified",
         }
     }
 
@@ -73,22 +77,27 @@ impl EventKind {
         matches!(self, Self::HoldExpired(_) | Self::OfferEnded(..))
     }
 
+    /// Whether it announces an offer or a notice, whose details go with it.
+    #[inline]
+    pub fn is_announcement(self) -> bool {
+        matches!(self, Self::Offered { .. } | Self::Notified(_))
+    }
+
     /// The id of its offer, if it is about one.
     #[inline]
     pub fn payment_id(self) -> Option<PaymentId> {
         match self {
             Self::Offered { id, .. } | Self::OfferEnded(id, _) => Some(id),
-            Self::HoldExpired(_) | Self::Withdrawn => None,
+            Self::HoldExpired(_) | Self::Withdrawn | Self::Notified(_) => None,
         }
     }
 }
 
 impl LedgerEvent {
-    /// The members in whose feeds it appears, each once. The payer of an offer has its answer instead.
+    /// The members in whose feeds it appears, each once. The sender of an offer or a notice has its answer instead.
     #[inline]
     pub fn readers(&self) -> impl Iterator<Item = MemberId> + use<> {
-        let tells_payer =
-            self.payer != self.payee && !matches!(self.kind, EventKind::Offered { .. });
+        let tells_payer = self.payer != self.payee && !self.kind.is_announcement();
         [Some(self.payee), tells_payer.then_some(self.payer)].into_iter().flatten()
     }
 

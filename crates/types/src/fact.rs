@@ -1,7 +1,7 @@
 //! What a receipt proves. A request that is "settled" may have paid nothing, and a receipt may hide
 //! part of a link, so each of those is a case of its own that no reader can overlook.
 
-use crate::{Admin, Currency, HoldId, LedgerEvent, Refusal, Transfer, Withdrawal};
+use crate::{Admin, Currency, HoldId, LedgerEvent, Notice, Refusal, Transfer, Withdrawal};
 
 /// A transfer with the currency of its amount.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +53,8 @@ pub enum Fact {
     },
     /// This money left the ledger.
     Withdrawn(Withdrawal, Currency),
+    /// The sender gave this notice, and **nothing was paid**.
+    Notified(Notice),
 }
 
 impl Fact {
@@ -68,6 +70,7 @@ impl Fact {
             Self::Unpaid(event) => event.kind.code(),
             Self::Offered { .. } => "offered",
             Self::Withdrawn(..) => "withdrawn",
+            Self::Notified(_) => "notified",
         }
     }
 }

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Annex, Bic, BusinessDate, ClientId, Credential, Currency, Detailed, Details,
-    Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, PaymentId,
-    Policy, PresenceChange, Reason, ReplicaId, Return, Roster, RulesVersion, Seq, Settlement,
-    SettlementModel, TimelineId, Timestamp,
+    Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, Notice,
+    PaymentId, Policy, PresenceChange, Reason, ReplicaId, Return, Roster, RulesVersion, Seq,
+    Settlement, SettlementModel, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -105,6 +105,8 @@ pub enum Operation {
     InCurrency(Box<InCurrency>),
     /// Another operation, with details for its payee. It stands inside an id, and around a currency.
     Detailed(Box<Detailed>),
+    /// Tells the other party to a payment something about it. It needs a payment id of its own.
+    Notify(Box<Notice>),
 }
 
 /// A reservation of money.
@@ -323,7 +325,7 @@ impl Operation {
                 RulesVersion::V2
             }
             Self::Return(_) => RulesVersion::V2,
-            Self::Detailed(_) => RulesVersion::V4,
+            Self::Detailed(_) | Self::Notify(_) => RulesVersion::V4,
             Self::Identified(it) => it.operation.since().max(RulesVersion::V2),
             Self::InCurrency(it) => it.operation.since().max(RulesVersion::V2),
         }
@@ -348,6 +350,7 @@ impl Operation {
             Self::Hold(_)
             | Self::InCurrency(_)
             | Self::Detailed(_)
+            | Self::Notify(_)
             | Self::Release(_)
             | Self::Admin(_)
             | Self::Identified(_)

@@ -30,7 +30,7 @@ pub enum Effect {
     Mistimed,
     /// The batch lacks a valid signature, or the authority for what it asks. Nothing changed.
     Denied(Denial),
-    /// A return is over bound, for one of those reasons or for want of evidence that is up to date. Nothing changed.
+    /// A return or a notice is over bound, for one of those reasons or for want of evidence that is up to date. Nothing changed.
     /// Its payment's stage is for the gateway alone: hashes and the API show only [`OverBound`](Self::OverBound).
     HeldBack(PaymentStage),
 }
@@ -158,7 +158,7 @@ refusals! {
     OrderStopped "order_stopped" None, "An earlier command of the order was refused, or its number was already used.";
     VoterNotReady "voter_not_ready" None, "A replica that is to begin voting, or to change its key, is not caught up and in touch with that key.";
     NoReadyMajority "no_ready_majority" None, "Fewer than a majority of the next voters are caught up and in touch.";
-    UnknownPayment "unknown_payment" Some("NOOR"), "The retained history has no payment of that payer and id between those accounts.";
+    UnknownPayment "unknown_payment" Some("NOOR"), "The retained history has no payment of that payer and id between those accounts, or none that lets the sender give that notice.";
     ExceedsPayment "exceeds_payment" Some("AM09"), "Together with its earlier returns, this is more than the payment.";
     ReturnTooLate "return_too_late" Some("TM01"), "The payment is more than 90 days old.";
     TooManyReturns "too_many_returns" None, "The member has returned too many payments of the last 90 days.";

@@ -224,6 +224,7 @@ impl Operation {
             | Self::Withdraw(_)
             | Self::Offer { .. }
             | Self::Return(_)
+            | Self::Notify(_)
             | Self::InCurrency(_)
             | Self::Detailed(_)
             | Self::Admin(_) => Dedup::Number,

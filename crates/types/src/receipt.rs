@@ -338,6 +338,7 @@ impl Fact {
                     at_most: payment(&hold.transfer, currency)?,
                     lifetime_ms: hold.lifetime_ms,
                 },
+                Operation::Notify(it) => Self::Notified(**it),
                 Operation::Release(id) => Self::Released(*id),
                 Operation::Admin(admin) => Self::Administered(Admin::clone(admin), *currency),
                 Operation::Withdraw(it) => Self::Withdrawn(Withdrawal::clone(it), (*currency)?),

@@ -57,7 +57,7 @@ pub enum PaymentStage {
     Ended,
 }
 
-/// What a gateway says of the payment that a return names.
+/// What a gateway says of the payment that a return or a notice names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Evidence {
     /// The retained history has no such payment, through a block that found the payment at this stage.
@@ -85,6 +85,17 @@ impl Operation {
     #[inline]
     pub fn as_return(&self) -> Option<&Return> {
         if let Self::Return(it) = self.inner() { Some(it) } else { None }
+    }
+
+    /// The payer and the id of the earlier payment that it is about, if it is a return or a notice. Its gateway must
+    /// give [`Evidence`] of that.
+    #[inline]
+    pub fn earlier_payment(&self) -> Option<(MemberId, PaymentId)> {
+        match self.inner() {
+            Self::Return(it) => Some((it.payer, it.of.payment_id)),
+            Self::Notify(it) => Some((it.payer, it.payment_id)),
+            _ => None,
+        }
     }
 }
 

@@ -36,11 +36,12 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
-from .events import Event, FeedPage, FoundPayments
+from .events import DayClose, FeedNotice, Event, FeedPage, FoundPayments
 from .fact import (
     Administered,
     Fact,
     Held,
+    Notified,
     Offered,
     PartlyHidden,
     Payment,
@@ -67,6 +68,7 @@ from .model import (
     Linked,
     LogEntry,
     Member,
+    Notice,
     Offer,
     OpenHold,
     Operation,
@@ -127,6 +129,10 @@ __all__ = [
     "LogbookError",
     "Member",
     "NotFound",
+    "Notice",
+    "Notified",
+    "DayClose",
+    "FeedNotice",
     "Offer",
     "Offered",
     "OpenHold",

@@ -424,8 +424,8 @@ class Client(Reports):
 
         If the retained history has none and older history is gone, it raises `TooOld`.
         """
-        found = self.find_payments(payment_id, payer=self.member, freshness=freshness)
-        # The search also gives the payment's returns.
+        found = self.find_payments(payment_id, payer=self.member, freshness=freshness, with_notices=True)
+        # The search also gives the payment's returns and notices.
         id = str(uuid.UUID(str(payment_id)))
         uses = (it.sent for it in found.entries if it.sent and it.sent.payment_id == id)
         # An issue may share its id with an earlier request of the operator's, and is then meant.
@@ -443,14 +443,15 @@ class Client(Reports):
         payer: int | None = None,
         since: int | None = None,
         freshness: Freshness = "session",
+        with_notices: bool = False,
     ) -> FoundPayments:
         """The payments that have this id, or else an id and this reference, as the feed shows them.
 
         The operator finds those of all members. Give `since` to search only above that checked
-        token or height.
+        token or height. `with_notices` adds the notices about them.
         """
         request = ledger_pb2.FindPaymentsRequest(
-            reference=reference, payer=payer, since=since, token=self._token_for(freshness)
+            reference=reference, payer=payer, since=since, token=self._token_for(freshness), with_notices=with_notices or None
         )
         if payment_id is not None:
             request.payment_id = str(payment_id)
@@ -463,10 +464,11 @@ class Client(Reports):
             if not page.HasField("next"):
                 break
             request.cursor.CopyFrom(page.next)
-        shown = feed_page(ledger_pb2.FeedPage(entries=found.entries, events=found.events))
+        shown = feed_page(ledger_pb2.FeedPage(entries=found.entries, events=found.events, notices=found.notices))
         heights = [it.height for it in found.entries] + [it.height for it in found.events]
+        heights += [it.height for it in found.notices]
         self._observe(max([found.height, *heights]))
-        return FoundPayments(shown.entries, shown.events, found.truncated_before or None)
+        return FoundPayments(shown.entries, shown.events, found.truncated_before or None, notices=shown.notices)
 
     def next_seq(self, client: int) -> int:
         """One above the highest number that `client` has used, read linearizably.
@@ -738,7 +740,7 @@ class Feed:
         return self.next_page().entries
 
     def next_page(self) -> FeedPage:
-        """As `next`, with the events too."""
+        """As `next`, with the events, the notices and the closes too."""
         cursor = ledger_pb2.Cursor(
             height=whole(self.cursor.height), index=whole(self.cursor.position)
         )
@@ -747,11 +749,14 @@ class Feed:
             only_events=self._only_events or None,
             takes_event_columns=True,
             takes_directory_commands=True,
+            with_notices=True,
         )
         page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
         found = feed_page(page)
         self.cursor = Place(page.next.height, page.next.index)
-        for items in (found.entries, found.events):
+        for items in (page.entries, page.notices, page.closes):
             if items:
-                self._client._observe(items[-1].place.height)
+                self._client._observe(items[-1].height)
+        if found.events:
+            self._client._observe(found.events[-1].place.height)
         return found

@@ -17,6 +17,7 @@ from .model import (
     Hold,
     InCurrency,
     Linked,
+    Notice,
     Offer,
     Reject,
     Release,
@@ -27,6 +28,8 @@ from .model import (
 from .v1 import operation_pb2
 
 DIGEST_BYTES = 32
+REASON = "[A-Z0-9]{4}"
+BAD_REASON = "a reason is an ISO 20022 code of four capital letters or digits"
 UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 
 
@@ -99,6 +102,11 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
             require(re.fullmatch(UUID, str(payment_id)), "a payment id is a UUID in lower case")
             leaf += bytes([110]) + u64(payer) + _uuid(payment_id)
             leaf += sized(reason.encode(), 4) + transfer_bytes(transfer)
+        case Notice(to, payer, payment_id, _, reason):
+            require(re.fullmatch(UUID, str(payment_id)), "a payment id is a UUID in lower case")
+            require(reason is None or re.fullmatch(REASON, reason), BAD_REASON)
+            leaf += bytes([113]) + u64(to, payer) + _uuid(payment_id)
+            leaf += bytes([request.notify.kind]) + (reason.encode() if reason else bytes(4))
         case Withdraw(account, amount, reference):
             leaf += bytes([62]) + u64(account, amount) + _text(reference)
         case _:

@@ -3,11 +3,12 @@
 import functools
 import re
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import date
 from itertools import accumulate, pairwise
 
 from .errors import KestrelError
-from .model import FeedEntry, Place, Transfer, feed_entry, hyphenated, read_transfer
+from .model import FeedEntry, Notice, Place, Transfer, feed_entry, hyphenated, read_notice, read_transfer
 from .v1 import ledger_pb2, operation_pb2
 
 
@@ -35,11 +36,34 @@ class Event:
 
 
 @dataclass(frozen=True)
+class FeedNotice:
+    """A notice that the member `sender` gave under `id`. Its payment is between the two members."""
+
+    place: Place
+    time_us: int
+    sender: int
+    id: str
+    notice: Notice
+
+
+@dataclass(frozen=True)
+class DayClose:
+    """The end of a business day, which follows all else of the block at `height`."""
+
+    height: int
+    time_us: int
+    number: int
+    date: date
+
+
+@dataclass(frozen=True)
 class FeedPage:
     """All that a feed holds between two cursors. Each list is in the order of the log."""
 
     entries: list[FeedEntry]
     events: list[Event]
+    notices: list[FeedNotice] = field(default_factory=list, kw_only=True)
+    closes: list[DayClose] = field(default_factory=list, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -118,4 +142,9 @@ def feed_page(page: ledger_pb2.FeedPage) -> FeedPage:
         event(it.event, Place(it.height, it.index), it.time_us, it.details) for it in page.events
     ]
     events += _events_of(page.event_columns)
-    return FeedPage([feed_entry(entry) for entry in page.entries], events)
+    notices = [
+        FeedNotice(Place(it.height, it.index), it.time_us, getattr(it, "from"), it.id, read_notice(it.notice, it.details))
+        for it in page.notices
+    ]
+    closes = [DayClose(it.height, it.time_us, it.number, date.fromisoformat(it.date)) for it in page.closes]
+    return FeedPage([feed_entry(entry) for entry in page.entries], events, notices=notices, closes=closes)

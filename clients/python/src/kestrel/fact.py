@@ -7,7 +7,7 @@ those is a class of its own. Only `Settled` has `payments`.
 from dataclasses import dataclass
 
 from .events import Event
-from .model import Transfer, Withdraw
+from .model import Notice, Transfer, Withdraw
 from .v1 import operation_pb2
 
 
@@ -92,6 +92,13 @@ class Offered:
     lifetime_ms: int
 
 
+@dataclass(frozen=True)
+class Notified:
+    """The sender gave this notice, and nothing was paid."""
+
+    notice: Notice
+
+
 Fact = (
-    Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn | Offered
+    Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn | Offered | Notified
 )

@@ -3,7 +3,7 @@
 import operator
 import uuid
 from dataclasses import dataclass, field, fields
-from typing import NamedTuple
+from typing import Literal, NamedTuple, cast, get_args
 
 from blake3 import blake3
 
@@ -22,7 +22,7 @@ CHANGED_NOTHING = (
     operation_pb2.VERDICT_NOT_PERMITTED,
     operation_pb2.VERDICT_MISTIMED,
 )
-TAKES_DETAILS = "only a transfer, an offer or a return has details"
+TAKES_DETAILS = "only a transfer, an offer, a return or a notice has details"
 
 
 @dataclass(frozen=True)
@@ -119,6 +119,27 @@ class Return:
     reason: str
 
 
+NoticeKind = Literal["recall", "recall_refusal", "inquiry", "information"]
+# In the order of their numbers, from 1.
+NOTICE_KINDS = get_args(NoticeKind)
+
+
+@dataclass(frozen=True)
+class Notice:
+    """Tells the member `to` about the payment that `payer` made under `payment_id`.
+
+    The payment must be between the sender and `to`. Only its payer sends a `recall`, and only its
+    payee a `recall_refusal`. A notice moves no money, and is sent under a payment id of its own.
+    """
+
+    to: int
+    payer: int
+    payment_id: str | uuid.UUID
+    kind: NoticeKind
+    reason: str | None = None
+    details: bytes = field(default=b"", repr=False)
+
+
 @dataclass(frozen=True)
 class InCurrency:
     """Has `operation` refused unless its paying account holds `currency`."""
@@ -146,6 +167,7 @@ Operation = (
     | Accept
     | Reject
     | Return
+    | Notice
     | InCurrency
     | operation_pb2.Admin
 )
@@ -387,13 +409,33 @@ def _wire_part(transfer: Transfer) -> operation_pb2.Transfer:
     return _wire_transfer(transfer)
 
 
-def _put_details(request: operation_pb2.Request, transfer: Transfer) -> None:
-    if transfer.details:
-        request.details = transfer.details
+def _put_details(request: operation_pb2.Request, holder: Transfer | Notice) -> None:
+    if holder.details:
+        request.details = holder.details
 
 
 def read_transfer(wire: operation_pb2.Transfer, details: bytes = b"") -> Transfer:
     return Transfer(getattr(wire, "from"), wire.to, wire.amount, wire.reference, details)
+
+
+def read_notice(wire: operation_pb2.Notice, details: bytes) -> Notice:
+    if not 1 <= wire.kind <= len(NOTICE_KINDS):
+        raise KestrelError(f"notice kind {wire.kind} is unknown")
+    reason = wire.reason if wire.HasField("reason") else None
+    kind = cast(NoticeKind, NOTICE_KINDS[wire.kind - 1])
+    return Notice(wire.to, wire.payer, wire.payment_id, kind, reason, details)
+
+
+def _wire_notice(notice: Notice) -> operation_pb2.Notice:
+    if notice.kind not in NOTICE_KINDS:
+        raise Invalid(f"the kind of a notice is one of {', '.join(NOTICE_KINDS)}")
+    return operation_pb2.Notice(
+        to=whole(notice.to),
+        payer=whole(notice.payer),
+        payment_id=str(uuid.UUID(str(notice.payment_id))),
+        kind=f"NOTICE_KIND_{notice.kind.upper()}",
+        reason=notice.reason,
+    )
 
 
 def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
@@ -427,6 +469,9 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
             it.payment_id = str(uuid.UUID(str(payment_id)))
             it.transfer.CopyFrom(_wire_transfer(transfer))
             _put_details(request, transfer)
+        case Notice():
+            request.notify.CopyFrom(_wire_notice(operation))
+            _put_details(request, operation)
         case InCurrency(currency, inner):
             request = wire_request(seq, inner)
             request.currency = currency
@@ -446,7 +491,7 @@ def wire_payment(id: str | uuid.UUID, operation: Operation, seq: int = 0) -> ope
 
 def operation(request: operation_pb2.Request) -> Operation:
     inner = _unstated(request)
-    if request.details and not isinstance(inner, Transfer | Offer | Return):
+    if request.details and not isinstance(inner, Transfer | Offer | Return | Notice):
         raise Invalid(TAKES_DETAILS)
     if not request.HasField("currency"):
         return inner
@@ -480,6 +525,8 @@ def _unstated(request: operation_pb2.Request) -> Operation:
             back = request.return_payment
             transfer = read_transfer(back.transfer, request.details)
             return Return(transfer, back.payer, back.payment_id, back.reason)
+        case "notify":
+            return read_notice(request.notify, request.details)
         case "withdraw":
             it = request.withdraw
             return Withdraw(it.account, it.amount, it.reference)

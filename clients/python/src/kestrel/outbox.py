@@ -33,7 +33,7 @@ NO_OFFER = (
     "If one is made, an attempt that is still on its way may end it"
 )
 SECOND_LEDGER = "the replica serves a timeline from before the last recovery"
-NO_DETAILS = "details need rules 4, and this replica runs a release that would ignore them"
+NO_DETAILS = "notices and details need rules 4, and this replica runs a release without them"
 DENIALS = (operation_pb2.VERDICT_FORGED, operation_pb2.VERDICT_NOT_PERMITTED)
 
 End = Answer | errors.KestrelError
@@ -64,6 +64,7 @@ class Batch:
     transfers: int = 0
     size_bytes: int = 0
     details_bytes: int = 0
+    has_notice: bool = False
     # The replica that is expected to answer it.
     held_by: Replica | None = None
     # When it may be sent again. None until it has been sent.
@@ -108,6 +109,7 @@ class Outbox:
         batch.transfers = sum(max(len(request.linked.transfers), 1) for request in requests)
         details = [len(request.details) for request in requests if request.HasField("details")]
         batch.details_bytes = sum(details)
+        batch.has_notice = any(request.HasField("notify") for request in requests)
         batch.transfers += sum(length // TRANSFER_BYTES for length in details)
         batch.size_bytes = (
             BATCH_OVERHEAD_BYTES
@@ -163,7 +165,7 @@ class Outbox:
             is_new = batch.retry_at is None
             if (unanswered if is_new else held) >= gateway.credit or batch.size_bytes > room:
                 break
-            if batch.details_bytes:
+            if batch.details_bytes or batch.has_notice:
                 if gateway.takes_details is None or batch.details_bytes > details_room:
                     break
                 if not gateway.takes_details:

@@ -28,6 +28,7 @@ from .fact import (
     Administered,
     Fact,
     Held,
+    Notified,
     Offered,
     PartlyHidden,
     Payment,
@@ -44,6 +45,7 @@ from .model import (
     Hold,
     InCurrency,
     Linked,
+    Notice,
     Offer,
     Operation,
     Place,
@@ -185,6 +187,8 @@ def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
             return Released(id)
         case Offer(transfer, lifetime_ms):
             return Offered(Payment(transfer, wire.currency), lifetime_ms)
+        case Notice():
+            return Notified(operation)
         case Withdraw():
             return Withdrawn(operation, wire.currency)
         case Accept() | Reject():

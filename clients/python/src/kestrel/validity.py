@@ -6,7 +6,7 @@ import uuid
 from google.protobuf.message import Message
 
 from . import model
-from .encoding import operation_bytes
+from .encoding import BAD_REASON, REASON, operation_bytes
 from .errors import KestrelError
 from .v1.operation_pb2 import Request
 
@@ -24,7 +24,7 @@ def flaw_in(request: Request) -> str | None:
     try:
         if request.HasField("currency"):
             model.operation(request)
-        if request.HasField("admin"):
+        if request.HasField("admin") or request.HasField("notify"):
             operation_bytes(request, [])
     except KestrelError as error:
         return str(error)
@@ -38,8 +38,8 @@ def _flaw_in_texts(message: Message) -> str | None:
                 return f"a reference or a name holds at most {TEXT_BYTES_MAX} bytes"
             case "currency" if not re.fullmatch("[A-Z]{3}", value):
                 return "a currency is three capital letters, such as EUR"
-            case "return_payment" if not re.fullmatch("[A-Z0-9]{4}", value.reason):
-                return "a reason is an ISO 20022 code of four capital letters or digits"
+            case "return_payment" if not re.fullmatch(REASON, value.reason):
+                return BAD_REASON
             case "payment_id" if value == NIL_ID:
                 return "a payment id is a UUID that is not all zeros"
             case _ if field.message_type:

@@ -44,7 +44,8 @@ pub fn is_required(field: &FieldDescriptor) -> bool {
         (field.parent_message().name(), field.name()),
         (_, "reference" | "refusal" | "iso20022")
             | ("PeerStatus", "standing")
-            | ("FeedPage", "events")
+            | ("FeedPage", "events" | "notices" | "closes")
+            | ("FindPaymentsResponse", "notices")
             | ("GetStatementRequest", "limit")
     );
     // Protobuf models `optional` as a `oneof` of one field.

@@ -9,7 +9,7 @@ use kestrel_types::{
 };
 use serde_json::{Value, json};
 
-use super::{details::details_line, number};
+use super::{details::details_line, notice, number};
 use crate::output::digits;
 
 /// What a verified receipt proves. Only a whole payment is called "settled".
@@ -70,6 +70,11 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
                 "It may have been accepted or rejected, or have expired, at any time since.".into(),
             );
             json["offer"] = json!({ "payment": as_json(payment), "lifetime_ms": lifetime_ms });
+        }
+        Fact::Notified(told) => {
+            lines.push(format!("notified member {} {at}, NOTHING PAID", told.to));
+            lines.push(notice::in_words(told));
+            json["notice"] = encode(&pb::Notice::from(told));
         }
         Fact::Unpaid(event) => {
             lines.push(format!("{} {at}, NOTHING PAID", describe_kind(event)));
@@ -214,6 +219,7 @@ pub(super) fn describe_operation(operation: &Operation) -> String {
         Operation::Reject { payer, id, reason } => {
             format!("reject offer {id} of member {payer} for {reason}")
         }
+        Operation::Notify(it) => format!("member {} {}", it.to, notice::in_words(it)),
         Operation::Release(id) => format!("release hold {id}"),
         Operation::Admin(admin) => encode(&pb::Admin::from(&**admin)).to_string(),
     }
@@ -221,7 +227,11 @@ pub(super) fn describe_operation(operation: &Operation) -> String {
 
 /// What to call a request that took effect. An offer has paid nothing yet.
 pub(super) fn effect(operation: &Operation) -> &'static str {
-    if matches!(operation.inner(), Operation::Offer { .. }) { "offered" } else { "settled" }
+    match operation.inner() {
+        Operation::Offer { .. } => "offered",
+        Operation::Notify(_) => "notified",
+        _ => "settled",
+    }
 }
 
 /// What follows the description of a payment, if that is a return.
@@ -283,6 +293,7 @@ fn describe_kind(event: &LedgerEvent) -> String {
         EventKind::OfferEnded(id, _) => {
             format!("offer {id} of member {} {}", event.payer, event.kind.code())
         }
+        EventKind::Notified(_) => format!("notice from member {}", event.payer),
         EventKind::Withdrawn => format!("withdrawn by member {}", event.payer),
     }
 }

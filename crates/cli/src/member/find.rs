@@ -9,6 +9,7 @@ use kestrel_types::{Height, MemberId, PaymentId};
 
 use super::{
     describe::{describe_entry, describe_event},
+    notice::describe_notice,
     session::Connection,
 };
 
@@ -33,7 +34,7 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(MemberId::OPERATOR, json)?;
     let by_reference = || PaymentSearch::by_reference(&args.reference.unwrap_or_default());
-    let search = args.id.map_or_else(by_reference, PaymentSearch::by_id);
+    let search = args.id.map_or_else(by_reference, PaymentSearch::by_id).with_notices();
     let search = args.payer.into_iter().fold(search, PaymentSearch::sent_by);
     let search = args.since.into_iter().fold(search, PaymentSearch::since);
     let found = session.client.find_payments(&search, Freshness::Linearizable);
@@ -41,6 +42,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
     let mut lines = Vec::from_iter(found.entries.iter().map(describe_entry));
     lines.extend(found.events.iter().map(describe_event));
+    lines.extend(found.notices.iter().map(describe_notice));
     if lines.is_empty() {
         lines.push("none so far among the payments that have an id. One that is still on its way may yet settle.".into());
     }
@@ -51,6 +53,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let response = pb::FindPaymentsResponse {
         entries: found.entries.iter().map(Into::into).collect(),
         events: found.events.iter().map(Into::into).collect(),
+        notices: found.notices.iter().map(Into::into).collect(),
         next: None,
         height: session.client.token().0,
         truncated_before: first.map(|height| height.0),

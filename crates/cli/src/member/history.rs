@@ -10,6 +10,7 @@ use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
 use super::{
     describe::{describe_entry, describe_event, describe_return, place_text, time},
     details::details_line,
+    notice::{describe_close, describe_notice},
     session::{Connection, FIRST_MEMBER},
 };
 use crate::output::{digits, note};
@@ -180,22 +181,27 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
         note(format_args!("following from --cursor {}", place_text(now)));
     }
     loop {
-        let FeedPage { mut entries, mut events } =
+        let FeedPage { mut entries, mut events, mut notices, mut closes } =
             session.wait("the feed", feed.next_page()).await?;
         // A replica's feed is a little behind its answers, so its page may end before the present.
         while !args.follow
             && feed.cursor() < now
-            && entries.len() + events.len() < FEED_PAGE_ENTRIES
+            && entries.len() + events.len() + notices.len() < FEED_PAGE_ENTRIES
         {
             let page = session.wait("the feed", feed.next_page()).await?;
             entries.extend(page.entries);
             events.extend(page.events);
-        }
-        if entries.is_empty() && events.is_empty() && args.follow {
-            continue;
+            notices.extend(page.notices);
+            closes.extend(page.closes);
         }
         let mut lines = Vec::from_iter(entries.iter().map(|it| (it.place, describe_entry(it))));
         lines.extend(events.iter().map(|it| (it.place, describe_event(it))));
+        lines.extend(notices.iter().map(|it| (it.place, describe_notice(it))));
+        let end_of = |height| Place { height, index: u32::MAX };
+        lines.extend(closes.iter().map(|it| (end_of(it.height), describe_close(it))));
+        if lines.is_empty() && args.follow {
+            continue;
+        }
         lines.sort_by_key(|(place, _)| *place);
         let mut lines = Vec::from_iter(lines.into_iter().map(|(_, line)| line));
         let (cursor, more) = (place_text(feed.cursor()), feed.cursor() < now);
@@ -204,6 +210,8 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
         let mut page = encode(&pb::FeedPage {
             entries: entries.iter().map(Into::into).collect(),
             events: events.iter().map(Into::into).collect(),
+            notices: notices.iter().map(Into::into).collect(),
+            closes: closes.iter().map(Into::into).collect(),
             next: Some(feed.cursor().into()),
             ..Default::default()
         });

@@ -96,7 +96,7 @@ async fn write_feed(
         resume(feed.cursor())?;
     }
     while follows || feed.cursor() < now {
-        let FeedPage { entries, events } = session.wait("the feed", feed.next_page()).await?;
+        let FeedPage { entries, events, .. } = session.wait("the feed", feed.next_page()).await?;
         let all = session.wait("the currencies", Incoming::among(client, entries, events)).await?;
         for payment in &all {
             let mut message = Vec::new();

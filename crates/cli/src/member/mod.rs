@@ -20,6 +20,7 @@ mod incoming;
 mod limits;
 mod list;
 mod newcomer;
+mod notice;
 mod number;
 mod observer;
 mod offer;
@@ -65,6 +66,8 @@ pub(crate) enum Command {
     Offer(offer::Args),
     /// Give back all or part of a payment that you received.
     Return(returns::Args),
+    /// Recall a payment, or tell its other member something about it.
+    Notice(notice::Args),
     /// Pay or check a CSV or ISO 20022 file, or write a statement as one.
     File(file::Args),
     /// Take money out of the ledger, for the operator to pay out.
@@ -111,6 +114,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Hold(args) => pay::hold(args, json).await,
         Command::Offer(args) => offer::run(args, json).await,
         Command::Return(args) => returns::run(args, json).await,
+        Command::Notice(args) => notice::run(args, json).await,
         Command::File(args) => file::run(args, json).await,
         Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,

@@ -121,7 +121,10 @@ impl Numbering {
             self.since.is_none() || self.given().is_some(),
             "nothing was sent: --since says how old an id can be, so it needs --id"
         );
-        let needs_id = matches!(operation.inner(), Operation::Offer { .. } | Operation::Return(_));
+        let needs_id = matches!(
+            operation.inner(),
+            Operation::Offer { .. } | Operation::Return(_) | Operation::Notify(_)
+        );
         ensure!(
             self.seq != Some(Seq(0)) || self.id.is_none() && !needs_id,
             "nothing was sent: this request has a payment id, and beside one --seq 0 is no number. Count from 1"

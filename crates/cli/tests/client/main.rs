@@ -10,6 +10,7 @@ mod failover;
 mod flood;
 mod impostor;
 mod missing_history;
+mod notices;
 mod numbering;
 mod offers;
 mod payment_ids;

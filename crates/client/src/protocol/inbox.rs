@@ -129,12 +129,17 @@ impl Draft {
         self.requests.iter().map(|it| it.operation.details_bytes()).sum()
     }
 
-    /// Takes out the requests that have details.
+    /// Whether any of its requests has details, or is a notice.
+    pub(crate) fn has_messages(&self) -> bool {
+        self.requests.iter().any(|it| it.operation.has_message())
+    }
+
+    /// Takes out those requests.
     pub(crate) fn take_detailed(&mut self) -> Self {
         let all =
             std::mem::take(&mut self.requests).into_iter().zip(std::mem::take(&mut self.tags));
         let (detailed, plain): (Vec<_>, Vec<_>) =
-            all.partition(|(it, _)| it.operation.details().is_some());
+            all.partition(|(it, _)| it.operation.has_message());
         (self.requests, self.tags) = plain.into_iter().unzip();
         let (requests, tags) = detailed.into_iter().unzip();
         Self { sink: self.sink.clone(), requests, tags, ..*self }

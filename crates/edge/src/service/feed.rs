@@ -15,7 +15,7 @@ use super::{
     access::{View, bad_key},
     cursor::place_of,
     live_feeds::Subscription,
-    retryable,
+    notices, retryable,
     stream_watcher::Pass,
 };
 
@@ -44,6 +44,7 @@ pub(crate) struct Feed {
     only_client: Option<u64>,
     takes_columns: bool,
     takes_directory_commands: bool,
+    with_notices: bool,
     pass: Pass,
 }
 
@@ -83,6 +84,7 @@ impl Service {
             subscription: None,
             takes_columns: request.takes_event_columns(),
             takes_directory_commands: request.takes_directory_commands(),
+            with_notices: request.with_notices(),
             only_events: request.only_events(),
             only_client: request.only_client,
             pass,
@@ -163,7 +165,11 @@ impl Feed {
         let (service, reader) = (&self.service, self.key.identity.member);
         let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
         let takes_directory_commands = self.takes_directory_commands;
+        let with_notices = self.with_notices;
         let convert = move |mut page: history::Feed| {
+            if !with_notices {
+                notices::leave_out(&mut page);
+            }
             if !takes_directory_commands {
                 page.entries.retain(|it| {
                     !it.sent.as_ref().is_some_and(|it| it.request.operation.changes_the_directory())
@@ -173,6 +179,7 @@ impl Feed {
                 page.entries
                     .retain(|it| it.sent.as_ref().is_some_and(|it| it.client.number == client));
                 page.events.clear();
+                page.closes.clear();
             }
             convert(page, through, takes_columns)
         };
@@ -187,8 +194,9 @@ impl Feed {
 }
 
 /// The part of a page up to the block `through`, and where the next page starts.
-fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::FeedPage, Place) {
+fn convert(mut page: history::Feed, through: Height, takes_columns: bool) -> (pb::FeedPage, Place) {
     let next = page.next.min(Place { height: through.next(), index: 0 });
+    let (notices, closes) = (notices::take(&mut page, through), notices::closes(&page, through));
     let entries = page.entries.into_iter().take_while(|one| one.place < next).map(entry).collect();
     let events = &page.events[..page.events.partition_point(|one| one.height <= through)];
     let mut event_columns = (takes_columns && !events.is_empty())
@@ -197,11 +205,15 @@ fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::Fe
         !events.iter().all(|it| all.push(it.height, it.time, &it.event, it.details.as_ref()))
     });
     let events = events.iter().take_while(|_| event_columns.is_none()).map(event).collect();
-    (pb::FeedPage { entries, events, event_columns, next: None }, next)
+    (pb::FeedPage { entries, events, event_columns, notices, closes, next: None }, next)
 }
 
 fn is_empty(page: &pb::FeedPage) -> bool {
-    page.entries.is_empty() && page.events.is_empty() && page.event_columns.is_none()
+    page.entries.is_empty()
+        && page.events.is_empty()
+        && page.event_columns.is_none()
+        && page.notices.is_empty()
+        && page.closes.is_empty()
 }
 
 pub(super) fn event(FeedEvent { height, time, event, details }: &FeedEvent) -> pb::FeedEvent {

@@ -38,6 +38,7 @@ mod history;
 mod keys;
 mod listings;
 mod live_feeds;
+mod notices;
 mod payments;
 mod roster;
 mod signatures;

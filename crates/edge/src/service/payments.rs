@@ -7,7 +7,7 @@ use kestrel_replica::NamedSince;
 use kestrel_store::history::{Feed, FeedEvent, PaymentName, PaymentQuery};
 use kestrel_types::{Height, MemberId, MemberKey, Place, TEXT_BYTES_MAX};
 
-use super::{Service, access::View, cursor::place_of, feed, turned_away};
+use super::{Service, access::View, cursor::place_of, feed, notices, turned_away};
 
 const PAGE_PLACES: usize = 100;
 
@@ -25,6 +25,7 @@ impl Service {
             since_time_us,
             cursor,
             token,
+            with_notices,
         } = request;
         let height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
         let id = payment_id.as_deref().map(kestrel_api::payment_id).transpose()?;
@@ -50,15 +51,14 @@ impl Service {
 
         let (reader, payer) = (key.identity.member, payer.map(MemberId));
         // Where one read of the history stops depends on others' payments, so the reader is never told.
-        let empty_page = |next| Feed { entries: Vec::new(), events: Vec::new(), next, more: true };
-        let mut page = empty_page(from);
+        let mut page = Feed::empty(from);
         while !cut_if_full(&mut page) && page.more {
             let (reference, next) = (reference.clone(), page.next);
             let part = self.look_up(key, height, move |history| {
                 let name = id.map_or(PaymentName::Reference(&reference), PaymentName::Id);
                 history.find_payments(PaymentQuery { reader, name, payer, from: next })
             });
-            let part = match part.await {
+            let mut part = match part.await {
                 // The floor has risen meanwhile.
                 Err(problem)
                     if problem.code == ProblemCode::TooOld
@@ -66,11 +66,14 @@ impl Service {
                         && first_retained() > from =>
                 {
                     from = first_retained();
-                    page = empty_page(from);
+                    page = Feed::empty(from);
                     continue;
                 }
                 part => part?,
             };
+            if with_notices != Some(true) {
+                notices::leave_out(&mut part);
+            }
             page.entries.extend(part.entries);
             page.events.extend(part.events);
             (page.next, page.more) = (part.next, part.more);
@@ -89,6 +92,7 @@ impl Service {
         }
         Ok(pb::FindPaymentsResponse {
             next: page.more.then(|| self.cursor_at(page.next, timeline)),
+            notices: notices::take(&mut page, Height(u64::MAX)),
             entries: page.entries.into_iter().map(feed::entry).collect(),
             events: page.events.iter().map(feed::event).collect(),
             height: height.0,

@@ -31,7 +31,7 @@ cases! {
         Operation::Release(_),
     ]
     V2: [Operation::Identified(_) | Operation::Offer { .. } | Operation::Return(_), Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }, Operation::InCurrency(_)]
-    V4: [Operation::Detailed(_)];
+    V4: [Operation::Detailed(_) | Operation::Notify(_)];
     Operation::Admin(admin) => command_case(admin)
 }
 

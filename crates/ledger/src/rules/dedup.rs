@@ -117,7 +117,7 @@ impl Rules<'_> {
             let is_new = |id| ids.insert(id) && self.check_id(batch, at, None).is_ok();
             !matches!(previous.operation.without_id(), Operation::Admin(_))
                 && request.number().is_some()
-                && request.operation.as_return().is_none()
+                && request.operation.earlier_payment().is_none()
                 && request.operation.payment_id().is_none_or(is_new)
         })
     }

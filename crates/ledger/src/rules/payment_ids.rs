@@ -66,8 +66,8 @@ impl Rules<'_> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
         let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
-        if let Some(sent) = operation.as_return() {
-            self.original = self.weigh_evidence(sent, batch.annex.evidence(at))?;
+        if let Some(name) = operation.earlier_payment() {
+            self.original = self.weigh_evidence(name, batch.annex.evidence(at))?;
         }
         if let Some(seq) = request.number() {
             self.use_number(batch, at, highest)?;

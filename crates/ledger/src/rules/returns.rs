@@ -17,27 +17,27 @@ const RETURNS_EACH: usize = 1 << 22;
 const CROWDED_RETURNS: usize = 1 << 24;
 
 impl Rules<'_> {
-    fn stage_of_payment(&self, sent: &Return) -> PaymentStage {
-        match self.state.member(sent.payer).map(|payer| (payer, sent.of.payment_id)) {
+    fn stage_of_payment(&self, (payer, id): (MemberId, PaymentId)) -> PaymentStage {
+        match self.state.member(payer).map(|payer| (payer, id)) {
             Some(key) if self.state.offers.find(key).is_some() => PaymentStage::Offered,
             Some(key) if self.remembers_id(key) => PaymentStage::Ended,
             _ => PaymentStage::Unknown,
         }
     }
 
-    /// The payment that `sent` names, if there is one. It fails if the gateway must search again.
+    /// The payment of this payer and id, if there is one. It fails if the gateway must search again.
     ///
     /// The caller has checked that the table of ids reaches back to the gateway's first search, so a payment
     /// cannot have been made and forgotten since.
     #[cold]
     pub(super) fn weigh_evidence(
         &self,
-        sent: &Return,
+        name: (MemberId, PaymentId),
         evidence: Option<Evidence>,
     ) -> Result<Option<Original>, Effect> {
         match evidence {
             Some(Evidence::Found(original)) => Ok(Some(original)),
-            Some(Evidence::Absent(stage)) if stage == self.stage_of_payment(sent) => Ok(None),
+            Some(Evidence::Absent(stage)) if stage == self.stage_of_payment(name) => Ok(None),
             _ => Err(Effect::OverBound),
         }
     }
@@ -45,7 +45,7 @@ impl Rules<'_> {
     /// The effect of an operation that is over bound.
     #[cold]
     pub(crate) fn hold_back(&self, operation: &Operation) -> Effect {
-        let stage = operation.as_return().map(|sent| self.stage_of_payment(sent));
+        let stage = operation.earlier_payment().map(|name| self.stage_of_payment(name));
         stage.map_or(Effect::OverBound, Effect::HeldBack)
     }
 
@@ -66,6 +66,16 @@ impl Rules<'_> {
         self.timeline.is_none() && self.state.returns.slots().by_date.contains_key(&voided)
     }
 
+    /// What the gateway found of the payment of this payer and id, unless that cannot be true.
+    pub(super) fn require_payment(
+        &self,
+        found: Option<Original>,
+        name: (MemberId, PaymentId),
+    ) -> Result<Original, Refusal> {
+        let stands = |it: &Original| !self.is_voided(it, name) && it.date <= self.now;
+        found.filter(stands).ok_or(Refusal::UnknownPayment)
+    }
+
     /// The sender's own account is checked first, so that a refusal says nothing of others' payments.
     #[cold]
     pub(super) fn return_payment(
@@ -76,9 +86,8 @@ impl Rules<'_> {
         guess: Guess,
     ) -> Verdict {
         self.parties(sender, transfer, guess)?;
-        let original = original.filter(|it| !self.is_voided(it, (*payer, of.payment_id)));
         let Original { amount: paid, date } =
-            original.filter(|it| it.date <= self.now).ok_or(Refusal::UnknownPayment)?;
+            self.require_payment(original, (*payer, of.payment_id))?;
         require(date.is_returnable_at(self.now), Refusal::ReturnTooLate)?;
         let (&Transfer { from, to, amount, .. }, returns) = (transfer, &self.state.returns);
         let payment = ReturnedPayment { date, payee: sender, from, to, id: of.payment_id };

@@ -49,7 +49,8 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Wo
     );
     batch.annex.absent_through = screening.absent_through;
     let doubtful = screening.doubtful.iter().rev().map(|nth| ids[*nth]).collect();
-    let is_return = |at: &u16| batch.requests[usize::from(*at)].operation.as_return().is_some();
+    let is_return =
+        |at: &u16| batch.requests[usize::from(*at)].operation.earlier_payment().is_some();
     let returns = ids.iter().rev().map(|(at, _)| *at).filter(is_return).collect();
     let search = IdSearch {
         submission,
@@ -114,10 +115,9 @@ impl IdSearch {
     /// This history may lag, so a payment that it lacks is not yet said to be absent. The resolver looks
     /// again once the batch is final.
     fn find_original<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
-        if let Some(at) = self.returns.pop_if(|_| !self.submission.is_abandoned())
-            && let Some(sent) = self.batch.requests[usize::from(at)].operation.as_return()
-        {
-            match finder.find_original(self.batch.client.member, sent) {
+        if let Some(at) = self.returns.pop_if(|_| !self.submission.is_abandoned()) {
+            let sent = &self.batch.requests[usize::from(at)].operation;
+            match finder.find_earlier_payment(self.batch.client.member, sent) {
                 Ok(Some(found)) => {
                     _ = self.batch.annex.originals.insert(at, Evidence::Found(found))
                 }

@@ -1,7 +1,7 @@
 //! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict. It also
 //! [searches](super::id_search) for the payment ids that memory could not rule out.
 //!
-//! A return that execution has held back comes here too. By now the history has that block, so the gateway searches
+//! A return or a notice that execution has held back comes here too. By now the history has that block, so the gateway searches
 //! again, and orders the batch once more if it has anything new to say of the payment.
 //!
 //! This may wait for the disk, so it is a worker of its own, and no number of repeats can hold up
@@ -254,16 +254,16 @@ impl Pending {
         let request = &self.batch.requests[self.answers.len()];
         let effect = self.unresolved.effects[self.answers.len()];
         let (at, client) = (self.answers.len(), self.batch.client);
-        let answer = match (effect, request.operation.as_return()) {
-            (Effect::HeldBack(stage), Some(sent)) => {
+        let answer = match (effect, request.operation.earlier_payment()) {
+            (Effect::HeldBack(stage), Some((_, payment_id))) => {
                 let awaits_payment =
                     self.batch.requests.iter().zip(&self.answers).any(|(earlier, answer)| {
                         let id = earlier.operation.answer().map(|(_, id, _)| id);
                         *answer == Answer::OverBound
-                            && id.or(earlier.operation.payment_id()) == Some(sent.of.payment_id)
+                            && id.or(earlier.operation.payment_id()) == Some(payment_id)
                     });
                 let (at, annex) = (at as u16, &mut self.batch.annex);
-                match finder.find_original(client.member, sent) {
+                match finder.find_earlier_payment(client.member, &request.operation) {
                     Ok(found) => {
                         let evidence = found.map_or(Evidence::Absent(stage), Evidence::Found);
                         self.has_new_evidence |=

@@ -44,6 +44,7 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
         EventKind::HoldExpired(_) => workload::owner(event.from) == member,
         EventKind::Offered { .. } => workload::owner(event.to) == member,
         EventKind::OfferEnded(..) => [event.from, event.to].map(workload::owner).contains(&member),
+        EventKind::Notified(_) => event.payee == member,
         EventKind::Withdrawn => [workload::owner(event.from), MemberId::OPERATOR].contains(&member),
     });
     own.map(move |&event| {

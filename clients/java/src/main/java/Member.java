@@ -120,12 +120,13 @@ public final class Member {
 
     private void accept() throws Exception {
         // A bank would save the cursor after each page, and resume from it. Without one the feed starts now.
-        var page = call(api -> api.readFeed(null, null, null, null, null, /* onlyEvents= */ true, null, null, null));
+        var page = call(api ->
+                api.readFeed(null, null, null, null, null, /* onlyEvents= */ true, null, null, null, null));
         System.out.println("waiting for offers");
         while (true) {
             Cursor next = page.getNext();
             page = call(api -> api.readFeed(
-                    next.getHeight(), next.getIndex(), null, null, null, true, null, null, null));
+                    next.getHeight(), next.getIndex(), null, null, null, true, null, null, null, null));
             for (var item : page.getEvents()) {
                 var event = item.getEvent();
                 if (event.getKind().equals("offered")) {

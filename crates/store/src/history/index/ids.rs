@@ -73,11 +73,11 @@ pub(in crate::history) fn ids_of<'a>(executed: &'a Executed, mut note: impl FnMu
                     transfers: request.operation.transfers(),
                     funding_reference: funding_reference(&request.operation),
                 });
-                // A payment's id finds its returns too.
-                if let Some(it) = request.operation.as_return()
+                // A payment's id finds its returns and its notices too.
+                if let Some((payer, id)) = request.operation.earlier_payment()
                     && executed.effects[index as usize] == Effect::Recorded(Outcome::Settled)
                 {
-                    note(Mention::by_id_alone(index, it.payer, it.of.payment_id));
+                    note(Mention::by_id_alone(index, payer, id));
                 }
             }
             index += 1;

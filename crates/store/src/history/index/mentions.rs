@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 use kestrel_types::{AccountId, BusinessDate, Executed, Height, MemberId};
 
 use super::table::{Coarsen, Row};
-use crate::history::varint;
+use crate::history::{query::closes::Announcement, varint};
 
 const POSITION_BITS: u32 = 14;
 /// Leaves three bits of a word for the length of a posting's encoding.
@@ -32,7 +32,7 @@ const CHUNK_POSTINGS: usize = 4096;
 pub(in crate::history) enum Key {
     /// The account's balance changed.
     Account(AccountId),
-    /// The member sent a request, was paid, or is party to an event.
+    /// The member sent a request, was paid, is party to an event, or is told of a close.
     Member(MemberId),
     /// The business day of this date was closed.
     Day(BusinessDate),
@@ -201,6 +201,8 @@ impl Postings {
         self.newest.extend(members[..end].iter().map(|id| posting(Key::Member(MemberId(*id)))));
         let closed = executed.close.as_ref().and_then(|it| it.day.date);
         self.newest.extend(closed.map(|date| posting(Key::Day(date))));
+        let told = Announcement::of(executed).into_iter().flat_map(|it| it.readers);
+        self.newest.extend(told.map(|member| posting(Key::Member(member))));
         self.add_keys(&[], header.height);
     }
 

@@ -13,6 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     cache::Decoded,
+    closes::Announcement,
     page::{FeedEntry, FeedQuery},
 };
 use crate::history::index::mentions::mix;
@@ -59,6 +60,7 @@ pub(in crate::history) struct FeedBlock {
     pub(super) height: Height,
     pub(super) time: Timestamp,
     pub(super) scope: Scope,
+    pub(super) close: Option<Box<Announcement>>,
     entries: Grouped,
     events: Grouped,
 }
@@ -92,7 +94,8 @@ impl FeedBlock {
             events.push(readers, &(decoded.placed(event), decoded.details_of(event)));
         }
         let (entries, events) = (entries.grouped(), events.grouped());
-        Self { height: header.height, time: header.time, scope, entries, events }
+        let close = Announcement::of(&decoded.block.executed);
+        Self { height: header.height, time: header.time, scope, close, entries, events }
     }
 
     /// Whether it has all that this query may need of its block.

@@ -10,8 +10,8 @@ use std::{
 
 use hashbrown::HashMap;
 use kestrel_types::{
-    AccountId, ClientId, Details, Effect, EventKind, Executed, FinalBlock, Height, LedgerEvent,
-    MemberId, Outcome, Place, ReceiptTree, Request,
+    AccountId, ClientId, Details, Effect, Executed, FinalBlock, Height, LedgerEvent, MemberId,
+    Outcome, Place, ReceiptTree, Request,
 };
 
 use crate::history::{Movement, segment::excerpt::Excerpt};
@@ -93,8 +93,7 @@ impl Decoded {
     /// The details that one of its events tells of.
     #[inline]
     pub(super) fn details_of(&self, event: &LedgerEvent) -> Option<&Details> {
-        let is_offer = matches!(event.kind, EventKind::Offered { .. });
-        is_offer.then(|| self.at(event.index))??.request.operation.details()
+        event.kind.is_announcement().then(|| self.at(event.index))??.request.operation.details()
     }
 
     /// The work of making it, in requests decoded.

@@ -37,8 +37,7 @@ pub(super) struct PageBuilder {
 
 impl PageBuilder {
     pub(super) fn new(query: FeedQuery) -> Self {
-        let page = Feed { entries: Vec::new(), events: Vec::new(), next: query.from, more: true };
-        Self { query, page, transfers: 0 }
+        Self { query, page: Feed::empty(query.from), transfers: 0 }
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -65,7 +64,11 @@ impl PageBuilder {
         loop {
             let indexes =
                 [entries.peek().map(|it| it.place.index), events.peek().map(|(it, _)| it.index)];
-            let place = Place { height, index: indexes.into_iter().flatten().min()? };
+            let Some(index) = indexes.into_iter().flatten().min() else {
+                self.page.closes.extend(block.close.as_ref().and_then(|it| it.to(member)));
+                return None;
+            };
+            let place = Place { height, index };
             let entry = entries.next_if(|it| it.place == place);
             let event = events.next_if(|(it, _)| it.index == place.index);
             if place < from {

@@ -2,6 +2,7 @@
 
 pub(super) mod by_member;
 pub(super) mod cache;
+pub(super) mod closes;
 mod days;
 pub(super) mod feed;
 pub(super) mod find;

@@ -1,6 +1,6 @@
-//! Finding the payment that a return names.
+//! Finding the payment that a return or a notice names.
 
-use kestrel_types::{Amount, MemberId, Original, Return};
+use kestrel_types::{Amount, MemberId, Notice, Operation, Original, PaymentId, Return};
 
 use super::{
     cache::Decoded,
@@ -9,6 +9,34 @@ use super::{
 use crate::{Disk, history::Unavailable};
 
 impl<D: Disk> Finder<'_, D> {
+    /// The payment that a return or a notice of `sender` is about. `None` means that no block has it.
+    pub fn find_earlier_payment(
+        &mut self,
+        sender: MemberId,
+        operation: &Operation,
+    ) -> Result<Option<Original>, Unavailable> {
+        match operation.inner() {
+            Operation::Return(sent) => self.find_original(sender, sent),
+            Operation::Notify(sent) => self.find_subject(sender, sent),
+            _ => Ok(None),
+        }
+    }
+
+    fn find_subject(
+        &mut self,
+        sender: MemberId,
+        sent: &Notice,
+    ) -> Result<Option<Original>, Unavailable> {
+        let Some(payee) = sent.payee(sender) else { return Ok(None) };
+        let mut found = None;
+        self.lookups += 1;
+        self.search_payment(sent.payer, sent.payment_id, |decoded| {
+            found = subject_in(decoded, sent.payer, payee, sent.payment_id);
+            found.is_some()
+        })?;
+        self.unless_expired(found)
+    }
+
     /// The payment to `payee` that `sent` would return. `None` means that no block has it.
     pub fn find_original(
         &mut self,
@@ -48,4 +76,24 @@ fn originals_in(decoded: &Decoded, payer: MemberId, payee: MemberId) -> Original
         }
     }
     originals
+}
+
+/// What a notice may be about: an offer whatever became of it, or a payment or a return that settled.
+fn subject_in(
+    decoded: &Decoded,
+    payer: MemberId,
+    payee: MemberId,
+    id: PaymentId,
+) -> Option<Original> {
+    let executed = &decoded.block.executed;
+    let mut events = executed.events.iter();
+    let offer =
+        events.find(|it| (it.payer, it.payee, it.kind.payment_id()) == (payer, payee, Some(id)));
+    let amount = offer.map(|it| it.amount).or_else(|| {
+        let mut own = decoded.recorded().filter(|it| it.client.member == payer);
+        let sent = own.find(|it| it.request.operation.payment_id() == Some(id))?;
+        let mut legs = sent.movements().filter(|it| it.from.is_some());
+        legs.find(|it| decoded.owner(it.to) == Some(payee)).map(|it| it.amount)
+    });
+    amount.map(|amount| Original { amount, date: executed.header.time })
 }

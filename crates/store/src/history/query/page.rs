@@ -1,7 +1,7 @@
 //! What a page of a feed holds, and how it is asked for.
 
 use kestrel_types::{
-    ClientId, Details, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp,
+    ClientId, DayClose, Details, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ pub struct FeedEvent {
     pub time: Timestamp,
     /// What happened.
     pub event: LedgerEvent,
-    /// The offer's details, if the event makes one.
+    /// The details of the offer or the notice that it announces.
     pub details: Option<Details>,
 }
 
@@ -70,6 +70,8 @@ pub struct Feed {
     pub entries: Vec<FeedEntry>,
     /// Likewise.
     pub events: Vec<FeedEvent>,
+    /// Each follows all else of its block.
+    pub closes: Vec<DayClose>,
     /// Where the next page starts.
     pub next: Place,
     /// Whether the page ended before the history did.
@@ -100,6 +102,13 @@ impl FeedEntry {
             payer: identified.and_then(|it| decoded.owner(it.from?)),
             received,
         }
+    }
+}
+
+impl Feed {
+    /// A page that holds nothing, and is followed by more from `next` on.
+    pub fn empty(next: Place) -> Self {
+        Self { entries: Vec::new(), events: Vec::new(), closes: Vec::new(), next, more: true }
     }
 }
 

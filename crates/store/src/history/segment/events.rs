@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! for each request that has an event, in order:
-//!   payee                                    of an offer, a withdrawal or a net payout that settled
+//!   payee                                    of an offer, a notice, a withdrawal or a net payout that settled
 //!   from, to, amount, currency, reference    of an answer that was recorded
 //! each event that no request caused, whole
 //! ```
@@ -116,6 +116,10 @@ fn announced(
         }
         Operation::Withdraw(ref it) => {
             (EventKind::Withdrawn, it.account, AccountId::NONE, it.amount, Some(&*it.reference))
+        }
+        Operation::Notify(ref it) => {
+            let event = it.event(index, payer, operation.payment_id().ok_or(Malformed)?);
+            return Ok(Some(LedgerEvent { payee: take(bytes)?, ..event }));
         }
         Operation::Admin(ref admin) => return paid_out(index, admin, bytes),
         _ => return Ok(None),
