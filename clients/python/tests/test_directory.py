@@ -25,6 +25,6 @@ def test_a_member_signs_off_and_insists_on_offers(tmp_path: Path, flags: list[st
         assert bank.offer(payment_id_of("later"), transfer, 9000).settled
         assert bank.submit(1, 1, transfer).refusal == "unknown_payee"
         for seq, bic in enumerate(["BETAFRPP", "BETAFRPP123", None], 3):
-            refused = payee.submit(1, seq, set_bic(2, bic))
+            refused = payee.submit(1, seq, set_bic(2, bic, 201 if seq == 3 else None))
             assert refused.refusal == "not_operator"
             payee.receipt(refused.place)

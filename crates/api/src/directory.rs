@@ -1,6 +1,6 @@
 //! The directory of members, to and from the wire.
 
-use kestrel_types::{Bic, DirectoryEntry, InvalidBic, MemberId, Presence};
+use kestrel_types::{AccountId, Bic, DirectoryEntry, InvalidBic, MemberId, Presence};
 
 use crate::{Invalid, pb};
 
@@ -14,6 +14,7 @@ impl From<&DirectoryEntry> for pb::DirectoryEntry {
             member: entry.member.0,
             name: entry.name.to_string(),
             bic: entry.bic.map(|it| it.to_string()),
+            account: entry.account.map(|it| it.0),
             signed_off: entry.presence.signed_off,
             offers_only: entry.presence.offers_only,
         }
@@ -28,6 +29,7 @@ impl TryFrom<pb::DirectoryEntry> for DirectoryEntry {
             member: MemberId(entry.member),
             name: entry.name.into(),
             bic: bic(entry.bic)?,
+            account: entry.account.map(AccountId),
             presence: Presence { signed_off: entry.signed_off, offers_only: entry.offers_only },
         })
     }

@@ -347,8 +347,12 @@ impl From<&Admin> for pb::Admin {
                 settlement: Some(settlement.into()),
                 account: account.0,
             }),
-            Admin::SetBic { member: MemberId(member), bic } => {
-                Command::SetBic(pb::SetBic { member, bic: bic.map(|it| it.to_string()) })
+            Admin::SetBic { member: MemberId(member), bic, account } => {
+                Command::SetBic(pb::SetBic {
+                    member,
+                    bic: bic.map(|it| it.to_string()),
+                    account: account.map(|it| it.0),
+                })
             }
             Admin::SetPresence { member: MemberId(member), change } => {
                 let PresenceChange { signed_off, offers_only } = change;
@@ -452,9 +456,11 @@ impl TryFrom<pb::Admin> for Admin {
             Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max }) => {
                 Self::SetOfferLimit { member: MemberId(member), offers_max }
             }
-            Command::SetBic(it) => {
-                Self::SetBic { member: MemberId(it.member), bic: crate::directory::bic(it.bic)? }
-            }
+            Command::SetBic(it) => Self::SetBic {
+                member: MemberId(it.member),
+                bic: crate::directory::bic(it.bic)?,
+                account: it.account.map(AccountId),
+            },
             Command::SetPresence(pb::SetPresence { member, signed_off, offers_only }) => {
                 Self::SetPresence {
                     member: MemberId(member),

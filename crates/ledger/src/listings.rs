@@ -53,6 +53,7 @@ impl FinalState<'_> {
             member: row.id,
             name: row.name.as_ref().into(),
             bic: row.bic,
+            account: row.account,
             presence: row.presence,
         }))
     }

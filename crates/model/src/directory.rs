@@ -1,8 +1,9 @@
 //! BICs and presence, and commands that change them.
 
 use kestrel_types::{
-    Admin, Batch, Bic, Height, MemberId, Presence, PresenceChange, Refusal::BicTaken, Transfer,
-    codec,
+    AccountId, Admin, Batch, Bic, Height, MemberId, Presence, PresenceChange,
+    Refusal::{BicTaken, UnknownAccount},
+    Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -14,9 +15,18 @@ use crate::{
 };
 
 impl Model {
-    pub(crate) fn set_bic(&mut self, member: MemberId, bic: Option<Bic>) -> Verdict {
+    pub(crate) fn set_bic(
+        &mut self,
+        member: MemberId,
+        bic: Option<Bic>,
+        account: Option<AccountId>,
+    ) -> Verdict {
         self.member(member)?;
         refuse_if([(self.bics.iter().any(|it| *it.0 != member && Some(*it.1) == bic), BicTaken)])?;
+        let is_foreign = |id| self.account(id).is_none_or(|it| it.owner != member);
+        refuse_if([(account.is_some_and(is_foreign), UnknownAccount)])?;
+        self.listed_accounts.remove(&member);
+        self.listed_accounts.extend(account.map(|account| (member, account)));
         self.bics.remove(&member);
         self.bics.extend(bic.map(|bic| (member, bic)));
         Ok(())
@@ -44,9 +54,9 @@ impl Model {
     /// What these add to a member's row in the digest.
     pub(crate) fn listing(&self, member: MemberId) -> Vec<u8> {
         let presence = self.presences.get(&member).copied().unwrap_or_default();
-        match self.bics.get(&member) {
-            None if !presence.signed_off && !presence.offers_only => Vec::new(),
-            bic => codec::encode(&(bic, presence)),
+        match (self.bics.get(&member), self.listed_accounts.get(&member)) {
+            (None, None) if !presence.signed_off && !presence.offers_only => Vec::new(),
+            (bic, account) => codec::encode(&(bic, account, presence)),
         }
     }
 }
@@ -61,7 +71,9 @@ pub(crate) fn batch(height: Height, seed: u64) -> Option<Batch> {
             let bic = ["ALPHDEFF", "ALPHDEFFXXX", "BETAFRPP123", ""][random.random_range(0..4)]
                 .parse()
                 .ok();
-            return Admin::SetBic { member, bic };
+            let account = [None, Some(member.0), Some(member.0 + MEMBERS), Some(1)]
+                [random.random_range(0..4)];
+            return Admin::SetBic { member, bic, account: account.map(AccountId) };
         }
         let [signed_off, offers_only] =
             [(); 2].map(|()| random.random_bool(0.7).then(|| random.random_bool(0.2)));

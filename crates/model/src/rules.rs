@@ -311,7 +311,7 @@ impl Model {
                 self.set_settlement_model(currency, model)?
             }
             Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
-            Admin::SetBic { member, bic } => self.set_bic(member, bic)?,
+            Admin::SetBic { member, bic, account } => self.set_bic(member, bic, account)?,
             Admin::SetPresence { member, change } => self.set_presence(member, change)?,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
             Admin::SetOfferLimit { member, offers_max } => {

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Admin, MemberId, Operation};
+use crate::{AccountId, Admin, MemberId, Operation};
 
 /// A business identifier code (ISO 9362), always with its branch: `XXX` stands for the main office.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -96,6 +96,8 @@ pub struct DirectoryEntry {
     pub name: Box<str>,
     /// The BIC that the operator has given it. No other member has the same.
     pub bic: Option<Bic>,
+    /// The account of its own that payments to its customers go to, if the operator has named one.
+    pub account: Option<AccountId>,
     /// Which payments it refuses.
     pub presence: Presence,
 }

@@ -201,8 +201,9 @@ pub enum Admin {
     SetSettlementModel { currency: Currency, model: SettlementModel },
     /// Reduces that position in a net currency, and moves this account of the member's by as much.
     SettleNet { settlement: Settlement, account: AccountId },
-    /// Gives a member a BIC in the directory, or takes it away.
-    SetBic { member: MemberId, bic: Option<Bic> },
+    /// Gives a member a BIC in the directory, and the account of its own that payments to that BIC go to. What is
+    /// `None` is taken away.
+    SetBic { member: MemberId, bic: Option<Bic>, account: Option<AccountId> },
     /// Changes which payments a member refuses. The member may send this for itself.
     SetPresence { member: MemberId, change: PresenceChange },
 }

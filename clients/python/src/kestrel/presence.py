@@ -14,11 +14,12 @@ class DirectoryEntry:
     bic: str | None
     signed_off: bool
     offers_only: bool
+    account: int | None = None
 
 
-def set_bic(member: int, bic: str | None) -> operation_pb2.Admin:
-    """The operator's command that gives a member a BIC, or takes it away."""
-    return operation_pb2.Admin(set_bic=operation_pb2.SetBic(member=member, bic=bic))
+def set_bic(member: int, bic: str | None, account: int | None = None) -> operation_pb2.Admin:
+    """The operator's command that gives a member a BIC and the account that it stands for."""
+    return operation_pb2.Admin(set_bic=operation_pb2.SetBic(member=member, bic=bic, account=account))
 
 
 def set_presence(

@@ -58,8 +58,8 @@ class Reports(ABC):
         request, reply = listing_pb2.ListDirectoryRequest(), listing_pb2.ListDirectoryResponse
         for page in self._pages(freshness, "Ledger/ListDirectory", request, reply):
             for it in page.members:
-                bic = it.bic or None
-                yield DirectoryEntry(it.member, it.name, bic, it.signed_off, it.offers_only)
+                bic, account = it.bic or None, it.account or None
+                yield DirectoryEntry(it.member, it.name, bic, it.signed_off, it.offers_only, account)
 
     def accounts(
         self, member: int | None = None, freshness: Freshness = "session"

@@ -140,7 +140,13 @@ enum MemberCommand {
     /// List all members with their BICs, and the payments that they refuse. Any member may.
     Directory,
     /// Give a member a BIC in the directory, or with none take it away.
-    Bic { member: MemberId, bic: Option<kestrel_types::Bic> },
+    Bic {
+        member: MemberId,
+        bic: Option<kestrel_types::Bic>,
+        /// The member's account that payments to that BIC go to [default: none]
+        #[arg(long, requires = "bic")]
+        account: Option<AccountId>,
+    },
     #[command(flatten)]
     Presence(super::presence::Command),
     /// Add or revoke a member's keys.
@@ -202,7 +208,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
         }
         MemberCommand::List => return list::members(&session).await,
         MemberCommand::Directory => return list::directory(&session).await,
-        MemberCommand::Bic { member, bic } => Admin::SetBic { member, bic },
+        MemberCommand::Bic { member, bic, account } => Admin::SetBic { member, bic, account },
         MemberCommand::Presence(command) => command.into(),
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);

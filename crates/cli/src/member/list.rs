@@ -57,9 +57,11 @@ pub(super) async fn members(session: &Session) -> Result<ExitCode> {
 pub(super) async fn directory(session: &Session) -> Result<ExitCode> {
     list(session, "members", session.client.directory(Linearizable), |it| {
         let bic = it.bic.map(|bic| format!(", {bic}")).unwrap_or_default();
+        let account = it.account.map(|id| format!(", account {id}")).unwrap_or_default();
         let signed_off = if it.presence.signed_off { ", signed off" } else { "" };
         let offers_only = if it.presence.offers_only { ", takes only offers" } else { "" };
-        let text = format!("member {} {:?}{bic}{signed_off}{offers_only}", it.member, it.name);
+        let text =
+            format!("member {} {:?}{bic}{account}{signed_off}{offers_only}", it.member, it.name);
         (encode(&pb::DirectoryEntry::from(it)), text)
     })
     .await

@@ -55,8 +55,9 @@ pub(super) fn command(admin: &Admin) -> String {
                 without.iter().map(|id| format!(" Replica {id} need not be able to run it."));
             format!("Put rules version {rules} in force for good.{}", String::from_iter(left_out))
         }
-        Admin::SetBic { member, bic: Some(bic) } => {
-            format!("List member {member} as {bic}. Banks will send that BIC's payments to it.")
+        Admin::SetBic { member, bic: Some(bic), account } => {
+            let to = account.map_or("it".into(), |id| format!("its account {id}"));
+            format!("List member {member} as {bic}. Banks will send that BIC's payments to {to}.")
         }
         Admin::SetRoster { roster: ref new } => roster(new),
         // JSON leaves some characters as they are that a terminal would act on.

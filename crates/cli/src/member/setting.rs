@@ -80,9 +80,9 @@ pub(super) async fn has_changed(operator: &Client, order: &[Request]) -> Result<
             Admin::SetOfferLimit { member: id, offers_max } => {
                 member(id).await?.offers_max == offers_max
             }
-            Admin::SetBic { member, bic } => {
-                listed(operator, member).await?.is_some_and(|it| it.bic == bic)
-            }
+            Admin::SetBic { member, bic, account } => listed(operator, member)
+                .await?
+                .is_some_and(|it| (it.bic, it.account) == (bic, account)),
             Admin::SetPresence { member, change } => listed(operator, member)
                 .await?
                 .is_some_and(|it| it.presence.with(change) == it.presence),

@@ -91,7 +91,8 @@ async fn a_member_refuses_just_what_it_has_chosen_to() {
 async fn the_commands_keep_the_directory() {
     let cluster = launch(1).await;
     for (line, expected) in [
-        ("member bic 2 BETAFRPP", "settled"),
+        ("member bic 2 BETAFRPP --account 10", "unknown_account"),
+        ("member bic 2 BETAFRPP --account 20", "settled"),
         ("member bic 1 BETAFRPPXXX", "bic_taken"),
         ("member bic 1 ALPHDEFF --as 1", "not_operator"),
         ("member bic 9 ALPHDEFF", "unknown_member"),
@@ -104,6 +105,7 @@ async fn the_commands_keep_the_directory() {
     }
     let entry = listed(&cluster.client(BANK).unwrap(), PAYEE).await;
     assert_eq!(entry.bic.unwrap().to_string(), "BETAFRPPXXX");
+    assert_eq!(entry.account, Some(AccountId(20)));
     assert_eq!(entry.presence, Presence { signed_off: false, offers_only: true });
     let printed = crate::commands::command(&cluster, "member directory --as 1").output().unwrap();
     assert!(String::from_utf8(printed.stdout).unwrap().contains("BETAFRPPXXX"));

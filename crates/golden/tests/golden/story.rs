@@ -135,6 +135,14 @@ fn bounds(height: Height) -> Block {
         admin(Admin::SetRoster { roster: Roster::default() }),
         admin(Admin::ConfirmDate { date: Timestamp(4000) }),
     ]);
+    let list = |member, bic: &str, account| {
+        admin(Admin::SetBic { member, bic: bic.parse().ok(), account })
+    };
+    operations.extend([
+        list(owner, "GAMMGB2L", Some(payer)),
+        list(member, "GAMMGB2L", None),
+        list(member, "DELTGB2L", Some(payer)),
+    ]);
     let id = |nth| PaymentId([nth; 16]);
     let offer = |nth, lifetime_ms| Operation::offer(id(nth), transfer.clone(), lifetime_ms);
     let accept = |nth| Operation::Accept { payer: owner, id: id(nth) };
@@ -164,7 +172,11 @@ fn bounds(height: Height) -> Block {
         Operation::Identified(Box::new(Identified { id, created_s, operation }))
     }));
     let late = Batch { timeline: TimelineId(1), ..operators_batch(0, operations[..1].to_vec()) };
-    block(height, Timestamp(0), &[late, operators_batch(0, operations), returns(transfer)])
+    block(
+        height,
+        Timestamp(0),
+        &[late, operators_batch(0, operations), returns(transfer), notices()],
+    )
 }
 
 /// One day in a net currency, a prefunded one, and one that has no model.
@@ -235,6 +247,23 @@ fn returns(transfer: Transfer) -> Batch {
     let original = Evidence::Found(Original { amount: Amount(1), date: Timestamp(0) });
     batch.annex.originals =
         [(4, original), (5, original), (6, Evidence::Absent(PaymentStage::Ended))].into();
+    batch
+}
+
+/// A notice of each kind from the payer, and then from the payee. Each may send only three of them.
+fn notices() -> Batch {
+    let (to, payment_id) = (MemberId(1), PaymentId([1; 16]));
+    let each = [MemberId::OPERATOR, to].into_iter().flat_map(|payer| {
+        let reason = "DUPL".parse().ok().filter(|_| payer == to);
+        NoticeKind::ALL.map(|kind| Notice { to, payer, payment_id, kind, reason })
+    });
+    let operations = each.zip(30..).map(|(notice, nth)| {
+        let details = Details::new(vec![7; usize::from(nth % 2)]).unwrap();
+        Operation::from(notice).with_details(details).with_id(PaymentId([nth; 16]))
+    });
+    let mut batch = operators_batch(150, operations.collect());
+    let original = Evidence::Found(Original { amount: Amount(1), date: Timestamp(0) });
+    batch.annex.originals = (0..8).map(|at| (at, original)).collect();
     batch
 }
 

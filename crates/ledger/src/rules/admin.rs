@@ -63,7 +63,7 @@ impl Rules<'_> {
             Admin::SetSettlementModel { currency, model } => {
                 state.set_settlement_model(currency, model)
             }
-            Admin::SetBic { member, bic } => state.set_bic(member, bic),
+            Admin::SetBic { member, bic, account } => state.set_bic(member, bic, account),
             Admin::SetPresence { member, change } => state.set_presence(member, change),
             Admin::SetLimits { member, change } => state.set_limits(member, change),
             Admin::SetOfferLimit { member, offers_max } => self.set_offer_limit(member, offers_max),

@@ -2,7 +2,7 @@
 //!
 //! Such a payment is refused as any other that its payee cannot take, which clients of every release know.
 
-use kestrel_types::{Bic, MemberId, Presence, PresenceChange, Refusal};
+use kestrel_types::{AccountId, Bic, MemberId, Presence, PresenceChange, Refusal};
 
 use super::{Rules, Verdict, payments::Payment, require};
 use crate::{rows::MemberRow, state::State, storage::Slot};
@@ -27,11 +27,19 @@ impl Rules<'_> {
 }
 
 impl State {
-    pub(super) fn set_bic(&mut self, member: MemberId, bic: Option<Bic>) -> Verdict {
+    pub(super) fn set_bic(
+        &mut self,
+        member: MemberId,
+        bic: Option<Bic>,
+        account: Option<AccountId>,
+    ) -> Verdict {
         let slot = self.member(member).ok_or(Refusal::UnknownMember)?;
         let is_taken = |row: &MemberRow| bic.is_some() && row.bic == bic && row.id != member;
         require(!self.members.rows().iter().any(is_taken), Refusal::BicTaken)?;
-        self.members.edit(slot).bic = bic;
+        let is_own = |id| self.account(id).is_some_and(|it| self.accounts[it].owner == member);
+        require(account.is_none_or(is_own), Refusal::UnknownAccount)?;
+        let row = self.members.edit(slot);
+        (row.bic, row.account) = (bic, account);
         Ok(())
     }
 

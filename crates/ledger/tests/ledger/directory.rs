@@ -48,7 +48,7 @@ fn a_presence_is_undone_with_its_block_and_kept_in_a_snapshot() {
         Admin::OpenAccount { account: from, owner, currency },
         Admin::OpenAccount { account: to, owner: BANK, currency },
         Admin::Issue { account: from, amount: Amount(9) },
-        Admin::SetBic { member: BANK, bic },
+        Admin::SetBic { member: BANK, bic, account: None },
     ];
     let setup = (1..).zip(setup).map(|(seq, it)| batch(owner, 0, seq, Operation::Admin(it.into())));
     ledger.execute(&[block(Height(1), Timestamp(0), &Vec::from_iter(setup))]);
