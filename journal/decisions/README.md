@@ -73,6 +73,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A file's name stands for one list of rows](names-of-files.md) | Every file has a name, which a claim binds to its rows. Any change but added rows sends nothing, and files are never compared with each other. |
 | [What one member can do to the others](neighbours.md) | A block releases 256 expired holds of each member, whose requests wait for the rest. A member has 16 reads at a time in front of the blocks. |
 | [Headers carry no accumulator](no-accumulator.md) | The chain of headers up to the next certificate, and no accumulator. |
+| [Notices](notices.md) | A notice takes the same evidence as a return, so only a payment's two members can send one about it. Its event fits the existing row, and the API gives notices and closes in lists of their own, to readers that ask. |
 | [Observers](observers.md) | An observer is a catch-up that never ends. It asks for everything that it gets, and learns how recent it is from surveys that a current peer confirms. So it needs no new way to move blocks, and no voter waits for it. |
 | [Offers that the payee accepts](offers.md) | The offer's row is all that makes an answer count. A repeated answer is resolved from the history. |
 | [Old archives, other buckets, and a machine's limits](old-archives.md) | Each time limit covers a step of fixed size, each caller lists only the part of the archive that it needs, and the scrub keeps a position in each copy. The layout of blocks and snapshots is unchanged. |

@@ -26,7 +26,9 @@ def test_a_recall_is_sent_read_and_proven(tmp_path: Path, flags: list[str]) -> N
 
         while not (notices := feed.next_page().notices):
             pass
-        assert [(it.place, it.sender, it.id, it.notice) for it in notices] == [(sent.place, 1, own, recall)]
+        assert [(it.place, it.sender, it.id, it.notice) for it in notices] == [
+            (sent.place, 1, own, recall)
+        ]
         assert payee.receipt(sent.place, with_details=True).fact == Notified(recall)
         assert payee.receipt(sent.place).fact == Notified(replace(recall, details=b""))
         assert payee.find_payments(paid).notices == []

@@ -36,7 +36,7 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
-from .events import DayClose, FeedNotice, Event, FeedPage, FoundPayments
+from .events import DayClose, Event, FeedNotice, FeedPage, FoundPayments
 from .fact import (
     Administered,
     Fact,

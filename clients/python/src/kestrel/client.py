@@ -424,7 +424,9 @@ class Client(Reports):
 
         If the retained history has none and older history is gone, it raises `TooOld`.
         """
-        found = self.find_payments(payment_id, payer=self.member, freshness=freshness, with_notices=True)
+        found = self.find_payments(
+            payment_id, payer=self.member, freshness=freshness, with_notices=True
+        )
         # The search also gives the payment's returns and notices.
         id = str(uuid.UUID(str(payment_id)))
         uses = (it.sent for it in found.entries if it.sent and it.sent.payment_id == id)
@@ -451,7 +453,11 @@ class Client(Reports):
         token or height. `with_notices` adds the notices about them.
         """
         request = ledger_pb2.FindPaymentsRequest(
-            reference=reference, payer=payer, since=since, token=self._token_for(freshness), with_notices=with_notices or None
+            reference=reference,
+            payer=payer,
+            since=since,
+            token=self._token_for(freshness),
+            with_notices=with_notices or None,
         )
         if payment_id is not None:
             request.payment_id = str(payment_id)
@@ -464,11 +470,15 @@ class Client(Reports):
             if not page.HasField("next"):
                 break
             request.cursor.CopyFrom(page.next)
-        shown = feed_page(ledger_pb2.FeedPage(entries=found.entries, events=found.events, notices=found.notices))
+        shown = feed_page(
+            ledger_pb2.FeedPage(entries=found.entries, events=found.events, notices=found.notices)
+        )
         heights = [it.height for it in found.entries] + [it.height for it in found.events]
         heights += [it.height for it in found.notices]
         self._observe(max([found.height, *heights]))
-        return FoundPayments(shown.entries, shown.events, found.truncated_before or None, notices=shown.notices)
+        return FoundPayments(
+            shown.entries, shown.events, found.truncated_before or None, notices=shown.notices
+        )
 
     def next_seq(self, client: int) -> int:
         """One above the highest number that `client` has used, read linearizably.

@@ -157,7 +157,9 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return bytes([132]) + currency_bytes(it.currency) + bytes([it.model])
         case "set_bic" if it.HasField("bic"):
             code = it.bic.encode() + b"XXX" * (len(it.bic) == 8)
-            return bytes([134]) + u64(it.member) + b"\x01" + sized(code, 11) + _optional(it, "account")
+            return (
+                bytes([134]) + u64(it.member) + b"\x01" + sized(code, 11) + _optional(it, "account")
+            )
         case "set_bic":
             return bytes([134]) + u64(it.member) + b"\x00" + _optional(it, "account")
         case "set_presence":

@@ -8,7 +8,16 @@ from datetime import date
 from itertools import accumulate, pairwise
 
 from .errors import KestrelError
-from .model import FeedEntry, Notice, Place, Transfer, feed_entry, hyphenated, read_notice, read_transfer
+from .model import (
+    FeedEntry,
+    Notice,
+    Place,
+    Transfer,
+    feed_entry,
+    hyphenated,
+    read_notice,
+    read_transfer,
+)
 from .v1 import ledger_pb2, operation_pb2
 
 
@@ -143,8 +152,19 @@ def feed_page(page: ledger_pb2.FeedPage) -> FeedPage:
     ]
     events += _events_of(page.event_columns)
     notices = [
-        FeedNotice(Place(it.height, it.index), it.time_us, getattr(it, "from"), it.id, read_notice(it.notice, it.details))
+        FeedNotice(
+            Place(it.height, it.index),
+            it.time_us,
+            getattr(it, "from"),
+            it.id,
+            read_notice(it.notice, it.details),
+        )
         for it in page.notices
     ]
-    closes = [DayClose(it.height, it.time_us, it.number, date.fromisoformat(it.date)) for it in page.closes]
-    return FeedPage([feed_entry(entry) for entry in page.entries], events, notices=notices, closes=closes)
+    closes = [
+        DayClose(it.height, it.time_us, it.number, date.fromisoformat(it.date))
+        for it in page.closes
+    ]
+    return FeedPage(
+        [feed_entry(entry) for entry in page.entries], events, notices=notices, closes=closes
+    )

@@ -100,5 +100,14 @@ class Notified:
 
 
 Fact = (
-    Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn | Offered | Notified
+    Settled
+    | PartlyHidden
+    | Held
+    | Released
+    | Administered
+    | Refused
+    | Unpaid
+    | Withdrawn
+    | Offered
+    | Notified
 )

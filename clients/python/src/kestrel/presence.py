@@ -19,7 +19,9 @@ class DirectoryEntry:
 
 def set_bic(member: int, bic: str | None, account: int | None = None) -> operation_pb2.Admin:
     """The operator's command that gives a member a BIC and the account that it stands for."""
-    return operation_pb2.Admin(set_bic=operation_pb2.SetBic(member=member, bic=bic, account=account))
+    return operation_pb2.Admin(
+        set_bic=operation_pb2.SetBic(member=member, bic=bic, account=account)
+    )
 
 
 def set_presence(

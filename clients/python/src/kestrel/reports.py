@@ -59,7 +59,9 @@ class Reports(ABC):
         for page in self._pages(freshness, "Ledger/ListDirectory", request, reply):
             for it in page.members:
                 bic, account = it.bic or None, it.account or None
-                yield DirectoryEntry(it.member, it.name, bic, it.signed_off, it.offers_only, account)
+                yield DirectoryEntry(
+                    it.member, it.name, bic, it.signed_off, it.offers_only, account
+                )
 
     def accounts(
         self, member: int | None = None, freshness: Freshness = "session"
