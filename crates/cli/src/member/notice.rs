@@ -70,7 +70,11 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let session = connection.open(FIRST_MEMBER, json)?;
     let payer = if is_payee { to } else { session.client.identity().member };
     let operation = Operation::from(Notice { to, payer, payment_id, kind, reason });
-    numbering.submit(&session, operation.with_details(details)).await?.report(&session, &[])
+    numbering.submit(&session, operation.with_details(details)).await?.report_as(
+        "notified",
+        &session,
+        &[],
+    )
 }
 
 /// All of a notice but whom it is to.
