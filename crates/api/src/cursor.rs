@@ -14,6 +14,23 @@ pub struct Cursor {
     pub index: u64,
 }
 
+impl Cursor {
+    /// A block holds about a megabyte, and so far fewer requests than these bits of an index can count.
+    pub const POSITION_BITS: u32 = 20;
+
+    /// The place that it names, in whichever timeline.
+    pub fn place(self) -> Place {
+        Place { height: self.height, index: (self.index % (1 << Self::POSITION_BITS)) as u32 }
+    }
+
+    /// The cursor of `place` in the same timeline.
+    #[must_use]
+    pub fn at(self, place: Place) -> Self {
+        let tag = self.index >> Self::POSITION_BITS << Self::POSITION_BITS;
+        Self { height: place.height, index: tag | u64::from(place.index) }
+    }
+}
+
 /// A place names no timeline, so this is the cursor of a cluster's first.
 impl From<Place> for Cursor {
     fn from(place: Place) -> Self {

@@ -11,14 +11,13 @@ use kestrel_types::{Header, Height, MemberKey, Place, RulesVersion, TIMELINE_TAG
 
 use super::{History, Service};
 
-/// A block holds about a megabyte, and so far fewer requests than these bits can count.
-const INDEX_BITS: u32 = 20;
+const INDEX_BITS: u32 = kestrel_api::Cursor::POSITION_BITS;
 // A reader that rounded an index to a JavaScript number would keep the tag, and skip entries.
 const _: () = assert!(INDEX_BITS + TIMELINE_TAG_BITS <= f64::MANTISSA_DIGITS);
 
 /// The place that a cursor names, in whichever timeline.
 pub(super) fn place_of(cursor: pb::Cursor) -> Place {
-    Place { height: Height(cursor.height), index: (cursor.index % (1 << INDEX_BITS)) as u32 }
+    kestrel_api::Cursor::from(cursor).place()
 }
 
 impl Service {
