@@ -1,10 +1,16 @@
 //! Which member has a BIC, and which account an IBAN.
 
-use std::{collections::HashMap, hash::Hash};
+use std::{
+    collections::HashMap,
+    hash::Hash,
+    sync::{Arc, OnceLock},
+};
 
+use futures_util::TryStreamExt;
 use iban::{BaseIban, ParseBaseIbanError};
+use kestrel_client::{Client, Error, Freshness};
 use kestrel_sheet::{Columns, id_number, whole_number};
-use kestrel_types::{AccountId, MemberId};
+use kestrel_types::{AccountId, DirectoryEntry, MemberId, RulesVersion};
 
 use crate::{
     FileError,
@@ -24,6 +30,10 @@ pub struct Directory {
     members: HashMap<String, MemberId>,
     /// For a BIC, the account that stands for all its customers who have none in the ledger.
     settlement: HashMap<String, AccountId>,
+    /// The BICs that the ledger lists, each with its member and any settlement account.
+    ledger: HashMap<String, (MemberId, Option<AccountId>)>,
+    /// The reverse of `accounts`, which every file that is read shares.
+    all_ibans: OnceLock<Arc<HashMap<AccountId, Vec<String>>>>,
 }
 
 /// What a file says of a payer or a payee.
@@ -82,6 +92,34 @@ impl Directory {
             .map_or(Ok(directory), |line| Err(cut_short(line)))
     }
 
+    /// The members that the ledger has given a BIC.
+    pub async fn fetch_bics(client: &Client) -> Result<Vec<DirectoryEntry>, Error> {
+        // Under older rules there are none, and the replica may not know the call.
+        if client.header(None).await?.0.next_rules < RulesVersion::V4 {
+            return Ok(Vec::new());
+        }
+        let pages = client.directory(Freshness::Session).map_ok(|page| page.items);
+        let mut members: Vec<_> = pages.try_concat().await?;
+        members.retain(|it| it.bic.is_some());
+        Ok(members)
+    }
+
+    /// This directory with the ledger's BICs, in place of any that it was given before.
+    #[must_use]
+    pub fn with_bics(self, members: &[DirectoryEntry]) -> Self {
+        let listed = |it: &DirectoryEntry| {
+            Some((checked_bic(&it.bic?.to_string()).ok()?, (it.member, None)))
+        };
+        Self { ledger: members.iter().filter_map(listed).collect(), ..self }
+    }
+
+    /// Whether a file may name a BIC, so that the ledger's are worth fetching.
+    pub fn is_needed_by(file: &[u8]) -> bool {
+        let has_word =
+            |text: &str| text.as_bytes().windows(3).any(|it| it.eq_ignore_ascii_case(b"bic"));
+        decode(file).is_ok_and(|text| has_word(&text))
+    }
+
     fn add(
         &mut self,
         member: MemberId,
@@ -114,20 +152,37 @@ impl Directory {
     }
 
     /// All the IBANs of each account.
-    pub(crate) fn ibans(&self) -> HashMap<AccountId, Vec<String>> {
-        let mut ibans = HashMap::<_, Vec<_>>::new();
-        self.accounts
-            .iter()
-            .for_each(|(iban, it)| ibans.entry(*it).or_default().push(iban.clone()));
-        ibans
+    pub(crate) fn ibans(&self) -> Arc<HashMap<AccountId, Vec<String>>> {
+        let reverse = || {
+            let mut ibans = HashMap::<_, Vec<_>>::new();
+            for (iban, account) in &self.accounts {
+                ibans.entry(*account).or_default().push(iban.clone());
+            }
+            Arc::new(ibans)
+        };
+        self.all_ibans.get_or_init(reverse).clone()
     }
 
     /// The member that has a BIC, if the directory lists it.
     pub(crate) fn member(&self, bic: &str) -> Result<Option<MemberId>, String> {
-        Ok(by_bic(&self.members, &checked_bic(bic)?))
+        Ok(self.bank(&checked_bic(bic)?)?.0)
     }
 
-    /// Whether it lists a BIC for this member, or with `None` for any.
+    /// The member that has a checked BIC, and the settlement account that the ledger lists for it. A branch that
+    /// either source lists comes before its head office.
+    fn bank(&self, bic: &str) -> Result<(Option<MemberId>, Option<AccountId>), String> {
+        let is_listed = self.members.contains_key(bic) || self.ledger.contains_key(bic);
+        let bic = if is_listed { bic } else { &bic[..8] };
+        match (self.members.get(bic), self.ledger.get(bic)) {
+            (Some(own), Some((listed, _))) if own != listed => Err(format!(
+                "the directory gives {bic} to member {own}, but the ledger gives it to member {listed}"
+            )),
+            (_, Some(&(member, account))) => Ok((Some(member), account)),
+            (own, None) => Ok((own.copied(), None)),
+        }
+    }
+
+    /// Whether its own rows list a BIC for this member, or with `None` for any.
     pub(crate) fn has_bic(&self, member: Option<MemberId>) -> bool {
         self.members.values().any(|listed| member.is_none_or(|member| member == *listed))
     }
@@ -143,6 +198,10 @@ impl Directory {
         let has_listed_iban = party.iban.is_some() && self.accounts.contains_key(&name);
         let pool =
             bic.as_ref().filter(|_| !has_listed_iban).and_then(|it| by_bic(&self.settlement, it));
+        // Ids are made from the pool, so the ledger's counts only where it has given the account.
+        let listed =
+            bic.as_ref().filter(|_| !has_listed_iban).map(|it| self.bank(it)).transpose()?;
+        let pool = pool.or(listed.and_then(|it| it.1).filter(|it| *it == account));
         let written =
             format!("{name}@{}", bic.filter(|_| party.iban.is_none()).unwrap_or_default());
         Ok(Resolved {
@@ -160,7 +219,8 @@ impl Directory {
     fn account(&self, party: &Party<'_>) -> Result<AccountId, String> {
         let (iban, bic) =
             (party.iban.map(checked_iban).transpose()?, party.bic.map(checked_bic).transpose()?);
-        let member = bic.as_ref().and_then(|bic| by_bic(&self.members, bic)).or(party.member);
+        let (bank, listed_pool) = bic.as_ref().map_or(Ok((None, None)), |it| self.bank(it))?;
+        let member = bank.or(party.member);
         let is_listed =
             |account: &AccountId| member.is_some() && self.owners.get(account) == member.as_ref();
         let number = party.number.filter(|_| iban.is_none());
@@ -176,7 +236,8 @@ impl Directory {
         let account = (iban.as_ref().and_then(|iban| self.accounts.get(iban).copied()))
             .or_else(|| self.accounts.get(&checked_iban(number?).ok()?).copied())
             .or_else(|| numbered.filter(|account| bic.is_none() || is_listed(account)))
-            .or_else(|| by_bic(&self.settlement, bic.as_ref()?));
+            .or_else(|| by_bic(&self.settlement, bic.as_ref()?))
+            .or(listed_pool);
         let account = account.ok_or_else(|| match (&iban, &bic, party.number) {
             (Some(iban), Some(bic), _) => {
                 format!("the directory has neither {iban} nor a settlement account for {bic}")

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     fmt::Display,
+    sync::Arc,
 };
 
 use jiff::Timestamp;
@@ -17,7 +18,7 @@ use crate::ids::IdSource;
 /// A file that has passed every check that needs no ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentFile {
-    /// `csv`, or the name of a message, such as `pain.001.001.09`.
+    /// `csv`, `json`, or the name of a message, such as `pain.001.001.09`.
     pub format: String,
     /// Its sender's name for it. CSV that has none can be checked, but not sent.
     pub message_id: Option<String>,
@@ -36,7 +37,7 @@ pub struct PaymentFile {
     /// The earliest time that it states, as that of its making or of a payment.
     pub(crate) earliest: Option<Timestamp>,
     /// The IBANs that its directory lists for each account.
-    pub(crate) ibans: HashMap<AccountId, Vec<String>>,
+    pub(crate) ibans: Arc<HashMap<AccountId, Vec<String>>>,
 }
 
 /// One transaction of a file.
@@ -193,6 +194,11 @@ impl FileError {
 impl PaymentFile {
     pub(crate) fn is_csv(&self) -> bool {
         self.format == "csv"
+    }
+
+    /// Whether it is one instruction in JSON, which has no name and no claims.
+    pub(crate) fn is_json(&self) -> bool {
+        self.format == "json"
     }
 
     /// Whether a customer chose its `MsgId`, or its payments' ids would change with another. A bank gives any other

@@ -68,3 +68,8 @@ pub(crate) fn of_transaction(name: &str) -> Option<PaymentId> {
     let made = |_| PaymentId::from_name(&format!("transaction\0{name}"));
     (name != "NOTPROVIDED").then(|| name.parse().unwrap_or_else(made))
 }
+
+/// The id of a payment's return that has this `RtrId`.
+pub(crate) fn of_return(payment: PaymentId, name: &str) -> PaymentId {
+    PaymentId::from_name(&format!("return\0{payment}\0{name}"))
+}

@@ -2,12 +2,14 @@
 //!
 //! [`PaymentFile::read`] checks a whole file and gives each of its payments an id that follows from the file
 //! alone. [`send`] binds the file's name to its content in the ledger, so it keeps no state of its own, and can be
-//! run again from anywhere. [`write`] has the reports and statements. `docs/files.md` describes the formats.
+//! run again from anywhere. [`Express`] does the same for a steady flow of messages. [`write`] has the reports, the
+//! statements and the messages of a member's feed. `docs/files.md` describes the formats.
 
 mod details;
 mod directory;
 mod file;
 mod ids;
+mod offers;
 mod read;
 mod send;
 mod text;
@@ -15,5 +17,6 @@ pub mod write;
 
 pub use directory::Directory;
 pub use file::{Action, Due, FileError, Item, Names, Original, PaymentFile, Terms};
-pub use read::earliest_time;
-pub use send::{Doubt, LATE_CLIENT, SendError, Sent, Shortfall, Status, send};
+pub use offers::KnownOffers;
+pub use read::{Input, earliest_time};
+pub use send::{Doubt, Express, LATE_CLIENT, SendError, Sent, Shortfall, Status, send};

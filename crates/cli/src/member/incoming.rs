@@ -121,11 +121,7 @@ async fn write_feed(
 
 /// The file appears only whole, and a second run gives it the same name and content.
 fn write_file(session: &Session, into: &Path, payment: &Incoming, message: &[u8]) -> Result<()> {
-    let kind = match (payment.lifetime_ms, payment.returns) {
-        (Some(_), _) => "offered",
-        (None, Some(_)) => "returned",
-        (None, None) => "settled",
-    };
+    let kind = payment.code();
     let path = into.join(format!("{}.{kind}.xml", payment.name()));
     let write = || {
         let draft = NamedTempFile::new_in(into)?;

@@ -1,6 +1,6 @@
 //! The four messages that a member sends. Only what bears on the ledger is interpreted, and no schema is applied.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, cell::OnceCell};
 
 use jiff::{SignedDuration, Timestamp, civil::Date, tz::Offset};
 use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
@@ -50,10 +50,10 @@ const UNSUPPORTED: [(&str, Option<&str>, &str); 7] = [
 ];
 
 /// How long an instant payment may take, from when its payer's bank accepted it.
-const INSTANT_LIFETIME_MS: u32 = 20_000;
+pub(super) const INSTANT_LIFETIME_MS: u32 = 20_000;
 
 /// "Reason not specified by the agent."
-const NO_REASON: &str = "MS03";
+pub(super) const NO_REASON: &str = "MS03";
 
 /// The message may stand anywhere in the document, as in an envelope beside a business application header.
 pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<PaymentFile> {
@@ -62,10 +62,14 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
             "--created, --from and --currency are for CSV: a message has its own".into(),
         ));
     }
-    let xml = text.trim_start();
-    let document = Document::parse(xml)
-        .map_err(|why| FileError::Whole(format!("the XML is malformed: {why}")))?;
+    let (mut xml, enveloped) = (text.trim_start(), OnceCell::new());
     let blank_lines = text[..text.len() - xml.len()].matches('\n').map(|_| 0);
+    let document = Document::parse(xml)
+        .or_else(|why| {
+            xml = enveloped.get_or_init(|| envelop(xml)).as_deref().ok_or(why)?;
+            Document::parse(xml)
+        })
+        .map_err(|why| FileError::Whole(format!("the XML is malformed: {why}")))?;
     let line_ends = &Vec::from_iter(blank_lines.chain(memchr::memchr_iter(b'\n', xml.as_bytes())));
     let mut messages =
         document.descendants().map(|node| Element { node, line_ends }).filter_map(|element| {
@@ -133,6 +137,23 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         earliest: created.into_iter().chain(first_due).min(),
         ibans: directory.ibans(),
     })
+}
+
+/// A business application header is often saved just before its message, with no element around the two. This adds one.
+fn envelop(xml: &str) -> Option<String> {
+    fn undeclared(part: &str) -> Option<String> {
+        let start = part.len() - part.trim_start().len();
+        if !part[start..].starts_with("<?xml ") {
+            return Some(part.into());
+        }
+        let (declaration, rest) = part.split_once("?>")?;
+        Some(declaration.matches('\n').chain([rest]).collect())
+    }
+    let mut ends = xml.match_indices("AppHdr>").map(|(at, name)| at + name.len());
+    let is_closing =
+        |end: &usize| xml[..*end].rsplit('<').next().is_some_and(|it| it.starts_with('/'));
+    let (header, message) = xml.split_at(ends.by_ref().take(2).find(is_closing)?);
+    Some(format!("<Envelope>{}{}</Envelope>", undeclared(header)?, undeclared(message)?))
 }
 
 /// Refuses a document with another message than that of `header`, or with anything [`UNSUPPORTED`].
@@ -311,10 +332,7 @@ impl<'a> Reader<'a> {
         let own =
             transaction.text_at(&["RtrId"])?.filter(|it| it != "NOTPROVIDED").map(String::from);
         let (id, source) = match &own {
-            Some(own) => (
-                PaymentId::from_name(&format!("return\0{payment_id}\0{own}")),
-                IdSource::Transaction,
-            ),
+            Some(own) => (ids::of_return(payment_id, own), IdSource::Transaction),
             None => self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
         };
         let payer = parties::payer(self.directory, transaction, self.terms.payer)?;

@@ -3,6 +3,7 @@
 mod details;
 mod element;
 mod iso20022;
+mod json;
 mod parties;
 mod statuses;
 mod table;
@@ -16,12 +17,39 @@ use kestrel_types::{AccountId, Amount, Currency, TEXT_BYTES_MAX, Transfer};
 
 use crate::{Action, Directory, FileError, Item, PaymentFile, Terms, text::decode};
 
+/// What a program has sent to a connector.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Input {
+    /// An ISO 20022 message.
+    Message(PaymentFile),
+    /// One instruction in JSON.
+    Instruction(PaymentFile),
+    /// An array of them, which each stand alone.
+    Instructions(Vec<PaymentFile>),
+}
+
+impl Input {
+    /// Reads a message as [`PaymentFile::read`] does, or JSON, to which the `terms` do not apply.
+    pub fn read(bytes: &[u8], directory: &Directory, terms: &Terms) -> Result<Self, FileError> {
+        let text = decode(bytes)?;
+        match text.trim_start().chars().next() {
+            Some('<') => PaymentFile::read_text(&text, directory, terms).map(Self::Message),
+            Some('{') => json::read_one(&text, directory).map(Self::Instruction),
+            Some('[') => json::read_all(&text, directory).map(Self::Instructions),
+            _ => Err(FileError::Whole("this is neither an ISO 20022 message nor JSON".into())),
+        }
+    }
+}
+
 impl PaymentFile {
     /// Reads CSV, or a pain.001, pacs.008, pacs.002 or pacs.004 of any version. Its content says which.
     pub fn read(bytes: &[u8], directory: &Directory, terms: &Terms) -> Result<Self, FileError> {
-        let text = decode(bytes)?;
+        Self::read_text(&decode(bytes)?, directory, terms)
+    }
+
+    fn read_text(text: &str, directory: &Directory, terms: &Terms) -> Result<Self, FileError> {
         let read = if text.trim_start().starts_with('<') { iso20022::read } else { table::read };
-        let mut file = read(&text, directory, terms)?;
+        let mut file = read(text, directory, terms)?;
         if terms.without_details {
             file.items.iter_mut().for_each(|it| it.details = Vec::new());
         }

@@ -13,9 +13,7 @@ pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<ReadTok
     if let Some(created) = file.created
         && !wait_for_date(client, created).await?
     {
-        return Err(FileError::Whole(format!(
-            "the file is dated {created}, which is in the future for the ledger: correct that, or send it then"
-        )).into());
+        return Err(in_future(created));
     }
     if let Some(due) = &file.due
         && !wait_for_date(client, due.time).await?
@@ -29,6 +27,13 @@ pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<ReadTok
         },
         false => since(client, file).await,
     }
+}
+
+pub(super) fn in_future(created: Timestamp) -> SendError {
+    let why = format!(
+        "the file is dated {created}, which is in the future for the ledger: correct that, or send it then"
+    );
+    FileError::Whole(why).into()
 }
 
 /// The checked token of the last block that is past retention, if the file was made after it.

@@ -6,6 +6,7 @@ use kestrel_types::{Operation, Place};
 use super::{
     Doubt, Run,
     claim::{self, Version},
+    submit::Answer,
 };
 use crate::{Item, ids::IdSource};
 
@@ -25,11 +26,23 @@ impl Run<'_> {
 
     /// Claims each id under which the ledger could take two payments for one, or one for two.
     pub(super) async fn claim_rows(&mut self, versions: &[Version]) -> Result<Vec<Binding>, Error> {
-        let items = &self.file.items;
+        let answers = self.submit_rest(&self.row_claims(), drop).await;
+        self.bindings(answers, versions)
+    }
+
+    pub(super) fn row_claims(&self) -> Vec<Operation> {
         let claims =
             |item| [needs_claim(item).then(|| claim::of_transaction(item)), claim::of_uetr(item)];
-        let all = Vec::from_iter(items.iter().flat_map(claims).flatten());
-        let mut answers = self.submit_rest(&all, drop).await.into_iter();
+        self.file.items.iter().flat_map(claims).flatten().collect()
+    }
+
+    /// What the `answers` to the [rows' claims](Self::row_claims) mean for each row.
+    pub(super) fn bindings(
+        &self,
+        answers: Vec<Answer>,
+        versions: &[Version],
+    ) -> Result<Vec<Binding>, Error> {
+        let (items, mut answers) = (&self.file.items, answers.into_iter());
         let mut place_if =
             |is_claimed: bool, doubt| match is_claimed.then(|| answers.next()).flatten() {
                 Some(Err(Error::Conflict)) => Ok(Err(doubt)),

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use kestrel_client::Error;
 use kestrel_types::{Details, RulesVersion};
 
-use super::{Run, SendError, Status};
+use super::{Run, SendError, Status, claim};
 use crate::FileError;
 
 /// Why some payees lack the details that the file has for them.
@@ -35,21 +35,27 @@ impl Shortfall {
 }
 
 impl Run<'_> {
-    /// Completes the operations. Returns whether the ledger takes such details as they have.
-    pub(super) async fn carry(&mut self) -> Result<bool, SendError> {
+    /// Completes the operations. Returns whether the ledger takes such details as they have. Its `rules` are read
+    /// unless they are given.
+    pub(super) async fn carry(&mut self, rules: Option<RulesVersion>) -> Result<bool, SendError> {
         let items = &self.file.items;
         if items.iter().all(|it| it.details.is_empty() && it.deadline.is_none()) {
             return Ok(true);
         }
-        let (newest, _) = self.client.header(None).await?;
+        let rules = match rules {
+            Some(rules) => rules,
+            None => Box::pin(self.client.header(None)).await?.0.next_rules,
+        };
         // The sender's own clock gave the time of acceptance, and an idle ledger's newest block may be a minute old.
-        let (takes_details, now) = (newest.next_rules >= RulesVersion::V4, Timestamp::now());
+        let (takes_details, now) = (rules >= RulesVersion::V4, Timestamp::now());
         let mut unfit = Vec::new();
         for (at, (item, operation)) in items.iter().zip(&mut self.operations).enumerate() {
             if let Some(deadline) = item.deadline {
                 let left_ms = deadline.duration_since(now).as_millis().clamp(1, u32::MAX.into());
                 *operation = item.payment(left_ms as u32).expect("only an offer has a deadline");
-                unfit.extend((deadline <= now).then(|| (at, format!(
+                let is_late = deadline <= now;
+                self.late.extend((is_late && self.common.ends_late_offers).then_some(at));
+                unfit.extend((is_late && !self.common.ends_late_offers).then(|| (at, format!(
                     "its AccptncDtTm allowed this instant payment until {deadline:.0}, and it is now {now:.0}. To \
                      offer it all the same, give --lifetime-ms"
                 ))));
@@ -60,14 +66,15 @@ impl Run<'_> {
                 // A message of 0.3.0's manual must go on being paid. CSV has details only if its sender chose to.
                 let why = "details need rules 4, which the operator has not activated. To pay without any, give \
                            --without-details";
-                unfit.extend(self.file.is_csv().then(|| (at, why.into())));
+                unfit.extend((self.file.is_csv() || self.file.is_json()).then(|| (at, why.into())));
             } else if let Ok(details) = Details::new(item.details.clone()) {
                 *operation = operation.clone().with_details(details);
             } else {
                 unfit.extend(item.check_details().err().map(|why| (at, why)));
             }
         }
-        let found = self.find_many(self.ids_of(unfit.iter().map(|(at, _)| *at)), false).await?;
+        let found =
+            Box::pin(self.find_many(self.ids_of(unfit.iter().map(|(at, _)| *at)), false)).await?;
         for (at, why) in unfit.into_iter().filter(|(at, _)| !found.contains_key(at)) {
             if self.find(items[at].id).await?.is_none() {
                 return Err(FileError::At(items[at].line, why).into());
@@ -82,6 +89,8 @@ impl Run<'_> {
             self.file.items.iter().zip(statuses).filter(|(item, _)| !item.details.is_empty());
         let placed = rows.filter_map(|(item, status)| Some((status.place()?, item.id)));
         let Some((_, id)) = placed.min() else { return Ok(false) };
-        Ok(self.find(id).await?.is_some_and(|it| it.operation.details().is_none()))
+        Ok(self.find(id).await?.is_some_and(|it| {
+            it.operation.details().is_none() && !claim::is_of_late_offer(&it.operation)
+        }))
     }
 }

@@ -13,6 +13,7 @@ use crate::{Action, Item, PaymentFile, ids::IdSource};
 /// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
 const DIGEST_CHARS: usize = 16;
 const PAYER_CHARS: usize = 12;
+const LATE_OFFER: &str = "too late to offer";
 /// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
 pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
@@ -119,6 +120,16 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
 /// The claim that uses up the `TxId` beside a UETR, so that it is paid neither alone nor beside another.
 pub(super) fn of_uetr(item: &Item) -> Option<Operation> {
     Some(claim(item.origin.id_without_uetr?, format!("uetr {}", item.id)))
+}
+
+/// The claim that uses up the id of an instant payment whose time is up, so that no attempt which is still on its way
+/// can offer it.
+pub(super) fn of_late_offer(id: PaymentId) -> Operation {
+    claim(id, LATE_OFFER.into())
+}
+
+pub(super) fn is_of_late_offer(operation: &Operation) -> bool {
+    *operation.inner() == nothing(LATE_OFFER.into())
 }
 
 /// The claim that the member names each CSV file from now on. Its first place shows when the member upgraded.

@@ -5,6 +5,8 @@ mod age;
 mod bind;
 mod carry;
 mod claim;
+mod ends;
+mod express;
 mod history;
 mod old;
 mod operation;
@@ -13,23 +15,27 @@ mod status;
 mod submit;
 mod unclaimed;
 
-use std::collections::{HashMap, HashSet};
+use std::{collections::HashSet, sync::Arc};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
-use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{EventKind, Height, OfferEnd, Operation, ReadToken, Refusal, TimelineId};
+use kestrel_types::{AccountId, Currency, Height, Operation, ReadToken, RulesVersion, TimelineId};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use self::{admit::Admission, bind::Binding, recorded::place_of_payment};
 pub use self::{
     carry::Shortfall,
     claim::LATE_CLIENT,
+    express::Express,
     status::{Doubt, Status},
 };
-use crate::{Action, FileError, Item, PaymentFile};
+use crate::{Action, FileError, Item, KnownOffers, PaymentFile};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
+/// The most paying accounts that a sender remembers.
+const ACCOUNTS_KNOWN_MAX: usize = 1 << 20;
 
 /// What became of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,12 +59,39 @@ pub enum SendError {
     Client(#[from] Error),
 }
 
+/// What the runs of one sender share.
+struct Common {
+    /// One permit for each read that may be under way.
+    reads: Semaphore,
+    /// Accounts that are known to be the member's. Neither an owner nor a currency ever changes.
+    accounts: Mutex<HashSet<(AccountId, Currency)>>,
+    offers: Arc<KnownOffers>,
+    /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
+    ends_late_offers: bool,
+}
+
+impl Common {
+    fn new(ends_late_offers: bool) -> Self {
+        let (accounts, offers) = Default::default();
+        Self { reads: Semaphore::new(READS_MAX), accounts, offers, ends_late_offers }
+    }
+
+    /// Makes a read in its turn.
+    async fn read<T>(&self, read: impl Future<Output = T>) -> T {
+        let _turn = self.reads.acquire().await;
+        read.await
+    }
+}
+
 /// One attempt to send a file.
 struct Run<'a> {
     client: &'a Client,
+    common: &'a Common,
     file: &'a PaymentFile,
     /// One for each of the file's transactions.
     operations: Vec<Operation>,
+    /// The rows whose time is up, in their order. Each has its id used up, unless it is recorded.
+    late: Vec<usize>,
     /// Rows are sent only in the timeline of their claims, since a recovery may lose those.
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
@@ -76,6 +109,15 @@ pub async fn send(
     file: &PaymentFile,
     progress: impl Fn(&'static str, usize),
 ) -> Result<Sent, SendError> {
+    send_with(client, &Common::new(false), file, &progress).await
+}
+
+async fn send_with(
+    client: &Client,
+    common: &Common,
+    file: &PaymentFile,
+    progress: &dyn Fn(&'static str, usize),
+) -> Result<Sent, SendError> {
     if file.message_id.is_none() {
         let why = "the file has no name, so a changed copy could not be told from a new file: give --message-id, \
                    such as wages-2027-01, now and at every later run";
@@ -85,49 +127,67 @@ pub async fn send(
         client.member(client.identity().member, Freshness::Linearizable).await?.height;
     let timeline = client.timeline();
     let ((), since) =
-        try_join(check_paying_accounts(client, &file.items), age::check(client, file)).await?;
+        try_join(check_paying_accounts(client, common, &file.items), age::check(client, file))
+            .await?;
     client.learn_date().await?;
-    let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
-    let mut run =
-        Run { client, file, operations: Vec::new(), timeline, since, progress: &progress };
-    let offers = operation::open_offers(client);
-    let operations = stream::iter(items).map(|(_, item)| operation::of(&run, &offers, item));
-    run.operations = operations.buffered(READS_MAX).try_collect().await?;
-    let takes_details = run.carry().await?;
-    let mut statuses = match run.admit_and_pay().await {
-        Err(SendError::Client(Error::TooOld)) => {
-            let why = "its name or a TxId may have been used before the retained history, so it could be paid \
-                       twice: check your records or the archive, and give a new file a name and ids of its own";
-            return Err(FileError::Whole(why.into()).into());
-        }
-        statuses => statuses?,
-    };
-    // A withheld row may have the place of another payment, and a refused answer that of its offer's end.
-    let own = file.items.iter().zip(&statuses).filter(|(item, status)| {
-        !matches!(
-            (&item.action, status),
-            (_, Status::Withheld(..)) | (Action::Answer { .. }, Status::Refused(..))
-        )
-    });
-    let repeats =
-        own.filter_map(|(_, status)| status.place()).filter(|place| place.height <= start).count();
-    if repeats > 0
-        && let Err(error) = follow_offers(client, &file.items, &mut statuses).await
-    {
-        let open = statuses.iter_mut().filter(|status| matches!(status, Status::Offered(_)));
-        open.for_each(|status| *status = Status::Unknown(error.clone()));
-    }
-    let shortfall = match takes_details {
-        false => Some(Shortfall::OldRules),
-        true if repeats > 0 && run.lacks_details(&statuses).await == Ok(true) => {
-            Some(Shortfall::EarlierRun)
-        }
-        true => None,
-    };
-    Ok(Sent { statuses, repeats, shortfall })
+    let (operations, late) = Default::default();
+    let mut run = Run { client, common, file, operations, late, timeline, since, progress };
+    let takes_details = run.prepare(None).await?;
+    let statuses = run.admit_and_pay().await;
+    run.conclude(statuses, start, takes_details).await
 }
 
 impl Run<'_> {
+    /// Makes each row's operation. Returns whether the ledger takes such details as they have.
+    async fn prepare(&mut self, rules: Option<RulesVersion>) -> Result<bool, SendError> {
+        let items = self.file.items.iter().enumerate();
+        let items = items.inspect(|(done, _)| (self.progress)("checked", *done));
+        let offers = operation::open_offers(self.client);
+        let operations = stream::iter(items).map(|(_, item)| operation::of(self, &offers, item));
+        self.operations = operations.buffered(READS_MAX).try_collect().await?;
+        self.carry(rules).await
+    }
+
+    /// Adds what has become of the rows that were recorded by the height `start`, and so by earlier runs.
+    async fn conclude(
+        &self,
+        statuses: Result<Vec<Status>, SendError>,
+        start: Height,
+        takes_details: bool,
+    ) -> Result<Sent, SendError> {
+        let mut statuses = match statuses {
+            Err(SendError::Client(Error::TooOld)) => {
+                let why = "its name or a TxId may have been used before the retained history, so it could be paid \
+                           twice: check your records or the archive, and give a new file a name and ids of its own";
+                return Err(FileError::Whole(why.into()).into());
+            }
+            statuses => statuses?,
+        };
+        // A withheld row may have the place of another payment, and a refused answer that of its offer's end.
+        let own = self.file.items.iter().zip(&statuses).filter(|(item, status)| {
+            !matches!(
+                (&item.action, status),
+                (_, Status::Withheld(..)) | (Action::Answer { .. }, Status::Refused(..))
+            )
+        });
+        let places = own.filter_map(|(_, status)| status.place());
+        let repeats = places.filter(|place| place.height <= start).count();
+        if repeats > 0
+            && let Err(error) = Box::pin(self.follow_offers(&mut statuses)).await
+        {
+            let open = statuses.iter_mut().filter(|status| matches!(status, Status::Offered(_)));
+            open.for_each(|status| *status = Status::Unknown(error.clone()));
+        }
+        let shortfall = match takes_details {
+            false => Some(Shortfall::OldRules),
+            true if repeats > 0 && self.lacks_details(&statuses).await == Ok(true) => {
+                Some(Shortfall::EarlierRun)
+            }
+            true => None,
+        };
+        Ok(Sent { statuses, repeats, shortfall })
+    }
+
     async fn admit_and_pay(&mut self) -> Result<Vec<Status>, SendError> {
         match self.admit().await? {
             Admission::Granted(versions) => {
@@ -148,12 +208,16 @@ impl Run<'_> {
         let (items, progress) = (&self.file.items, self.progress);
         let mut statuses = self.withhold(bindings).await?;
         let rows = Vec::from_iter((0..items.len()).filter(|at| bindings[*at].is_ok()));
-        let operations = Vec::from_iter(rows.iter().map(|at| self.operations[*at].clone()));
+        let operations = Vec::from_iter(rows.iter().map(|at| match self.is_late(*at) {
+            true => claim::of_late_offer(items[*at].id),
+            false => self.operations[*at].clone(),
+        }));
         let answers = self.submit_rest(&operations, |done| progress("answered", done)).await;
 
         let mut conflicts = Vec::new();
         for (&at, answer) in rows.iter().zip(answers) {
             match answer {
+                Ok(decision) if self.is_late(at) => statuses[at] = Status::late(decision.place),
                 Ok(decision) => statuses[at] = Status::of(&items[at].action, decision),
                 Err(Error::Conflict) => conflicts.push(at),
                 Err(error) => statuses[at] = Status::Unknown(error),
@@ -176,6 +240,10 @@ impl Run<'_> {
         Ok(statuses)
     }
 
+    fn is_late(&self, row: usize) -> bool {
+        self.late.binary_search(&row).is_ok()
+    }
+
     /// Each row as a conflict. One that has lost a claim has the place of what its id or its `TxId` has paid.
     async fn withhold(&self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
         let lost = (0..bindings.len()).filter(|at| bindings[*at].is_err());
@@ -192,7 +260,11 @@ impl Run<'_> {
 }
 
 /// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.
-async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), SendError> {
+async fn check_paying_accounts(
+    client: &Client,
+    common: &Common,
+    items: &[Item],
+) -> Result<(), SendError> {
     let member = client.identity().member;
     for Item { line, origin, .. } in items {
         if let Some(named) = origin.sender.filter(|named| *named != member) {
@@ -204,13 +276,22 @@ async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), Se
     let mut seen = HashSet::new();
     let payers = items.iter().filter_map(|item| match item.action {
         Action::Pay { ref transfer, currency, .. } => {
-            seen.insert((transfer.from, currency)).then_some((item.line, transfer.from, currency))
+            let key = (transfer.from, currency);
+            let is_new = !common.accounts.lock().contains(&key) && seen.insert(key);
+            is_new.then_some((item.line, transfer.from, currency))
         }
         _ => None,
     });
     let check = async |(line, account, currency)| {
-        let why = match client.balance(account, Freshness::Session).await {
-            Ok(own) if own.owner == member && own.currency == currency => return Ok(()),
+        let why = match common.read(Box::pin(client.balance(account, Freshness::Session))).await {
+            Ok(own) if own.owner == member && own.currency == currency => {
+                let mut known = common.accounts.lock();
+                if known.len() == ACCOUNTS_KNOWN_MAX {
+                    known.clear();
+                }
+                known.insert((account, currency));
+                return Ok(());
+            }
             Ok(own) if own.owner == member => {
                 format!("the amount is in {currency}, but account {account} holds {}", own.currency)
             }
@@ -220,37 +301,4 @@ async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), Se
         Err(FileError::at(line, why).into())
     };
     stream::iter(payers).map(&check).buffered(READS_MAX).try_collect().await
-}
-
-/// Reads the member's events from the file's first offer up to the present, and notes the offers that have ended.
-async fn follow_offers(
-    client: &Client,
-    items: &[Item],
-    statuses: &mut [Status],
-) -> Result<(), Error> {
-    let offered =
-        items.iter().zip(statuses).filter(|(_, status)| matches!(status, Status::Offered(_)));
-    let mut open = HashMap::<_, _>::from_iter(offered.map(|(item, status)| (item.id, status)));
-    let Some(first) = open.values().filter_map(|status| status.place()).min() else {
-        return Ok(());
-    };
-    let now = client.feed_from_now().await?.cursor();
-    // Only a cursor from a replica names its timeline.
-    let mut feed = client.feed(Cursor { height: first.height, ..now }).only_events();
-    while feed.cursor() < now && !open.is_empty() {
-        for told in feed.next_page().await?.events {
-            if let EventKind::OfferEnded(id, end) = told.event.kind
-                && told.event.payer == client.identity().member
-                && let Some(status) = open.remove(&id)
-            {
-                *status = match end {
-                    OfferEnd::Accepted => Status::Settled(told.place),
-                    OfferEnd::Rejected(reason) => Status::Rejected(told.place, reason),
-                    OfferEnd::Expired => Status::Refused(told.place, Refusal::OfferExpired),
-                    OfferEnd::Cancelled => Status::Refused(told.place, Refusal::OfferCancelled),
-                };
-            }
-        }
-    }
-    Ok(())
 }

@@ -10,7 +10,7 @@ use kestrel_client::{Client, Error, Freshness, PaymentSearch, Received};
 use kestrel_types::{Amount, Currency, LedgerEvent, MemberId, OpenOffer, Operation, PaymentId};
 
 use super::{Run, SendError, age, status::UETR_ADVICE};
-use crate::{Action, FileError, Item, Original};
+use crate::{Action, FileError, Item, Original, offers::Key};
 
 /// The member's open offers by their payers and ids. They are listed once, if any row needs them.
 type OpenOffers<'a> =
@@ -50,7 +50,7 @@ async fn resolve(
     Ok(match *action {
         Action::Pay { .. } => item.payment(u32::MAX).expect("it is a payment"),
         Action::Answer { payer, rejection, ref original } => {
-            let payer = Box::pin(payer_of_offer(run.client, offers, id, payer, original)).await?;
+            let payer = payer_of_offer(run, offers, id, payer, original).await?;
             rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
                 payer,
                 id,
@@ -58,8 +58,8 @@ async fn resolve(
             })
         }
         Action::Return { payer, of, amount, currency, ref original } => {
-            let mut received =
-                Box::pin(find_payment(run.client, of.payment_id, payer, currency, original)).await;
+            let search = find_payment(run.client, of.payment_id, payer, currency, original);
+            let mut received = run.common.read(Box::pin(search)).await;
             if origin.is_original_vague && run.since.0 > 0 && received.is_ok() {
                 let why = "another bank may have used that TxId before the retained history: give OrgnlUETR or --payer";
                 received = Err(Error::Invalid(why.into()));
@@ -114,7 +114,7 @@ async fn returned_by(run: &Run<'_>, id: PaymentId) -> Result<Option<Received>, E
 }
 
 async fn payer_of_offer(
-    client: &Client,
+    run: &Run<'_>,
     offers: &OpenOffers<'_>,
     id: PaymentId,
     named: Option<MemberId>,
@@ -123,7 +123,15 @@ async fn payer_of_offer(
     if let Some(payer) = named.filter(|_| *original == Original::default()) {
         return Ok(payer);
     }
-    let offer = match (find_offer(client, id, named).await, named) {
+    // Only a search can show that no second payer has used the id.
+    if let Some(payer) = named
+        && let Some(known) = run.common.offers.get(Key::incoming(run.timeline, payer, id))
+    {
+        original.check_amount(known.amount, known.currency)?;
+        original.check_reference(known.reference.as_deref())?;
+        return Ok(payer);
+    }
+    let offer = match (run.common.read(Box::pin(find_offer(run.client, id, named))).await, named) {
         // The ledger refuses this answer alone, unless the offer has outlived the retained history.
         (Err(Error::NotFound(_) | Error::TooOld), Some(payer)) => {
             if let Some(open) = offers.clone().await?.get(&(payer, id)) {

@@ -6,13 +6,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{Operation, PaymentId, Place};
 
-use super::{Doubt, READS_MAX, Run, Status};
+use super::{Doubt, READS_MAX, Run, Status, claim};
 use crate::details;
 
 impl Run<'_> {
     /// What the retained history has under one of the member's ids.
     pub(super) async fn find(&self, id: PaymentId) -> Result<Option<Recorded>, Error> {
-        match Box::pin(self.client.payment(id, Freshness::Session)).await {
+        match self.common.read(Box::pin(self.client.payment(id, Freshness::Session))).await {
             // The file is newer than whatever is past retention, or else its `since` stops all that it sends.
             Err(Error::TooOld) => Ok(None),
             found => found,
@@ -42,6 +42,9 @@ impl Run<'_> {
     pub(super) fn status_by(&self, at: usize, recorded: &Recorded) -> Status {
         match self.is_same(at, &recorded.operation) {
             true => Status::of(&self.file.items[at].action, recorded.decision),
+            false if claim::is_of_late_offer(&recorded.operation) => {
+                Status::late(recorded.decision.place)
+            }
             false => Status::Withheld(Doubt::UsedId, place_of_payment(recorded)),
         }
     }

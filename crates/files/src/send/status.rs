@@ -1,7 +1,7 @@
 //! How a transaction stands.
 
 use kestrel_client::{Decision, Error, Obstacle};
-use kestrel_types::{Outcome, Place, Reason, Refusal};
+use kestrel_types::{OfferEnd, Outcome, Place, Reason, Refusal};
 
 use crate::Action;
 
@@ -98,6 +98,21 @@ impl Status {
             (_, Action::Answer { rejection: Some(reason), .. }) => Self::Rejected(place, *reason),
             _ => Self::Settled(place),
         }
+    }
+
+    /// Of an offer that has ended at this place.
+    pub(crate) fn of_end(end: OfferEnd, place: Place) -> Self {
+        match end {
+            OfferEnd::Accepted => Self::Settled(place),
+            OfferEnd::Rejected(reason) => Self::Rejected(place, reason),
+            OfferEnd::Expired => Self::Refused(place, Refusal::OfferExpired),
+            OfferEnd::Cancelled => Self::Refused(place, Refusal::OfferCancelled),
+        }
+    }
+
+    /// Of an offer whose time was up before it was made.
+    pub(super) fn late(place: Place) -> Self {
+        Self::of_end(OfferEnd::Expired, place)
     }
 
     /// A stable name for programs.

@@ -111,21 +111,22 @@ impl<'a> Draft<'a> {
     }
 
     /// Writes the `placed` elements as a `kind`. If those lack anything of the details, all of them follow.
-    pub(super) fn write(
-        mut self,
-        xml: &mut Xml<impl Write>,
-        kind: &str,
-        placed: Value,
-    ) -> Result<()> {
+    pub(super) fn write(self, xml: &mut Xml<impl Write>, kind: &str, placed: Value) -> Result<()> {
+        xml.elements(&self.finish(kind, placed)?)
+    }
+
+    /// The elements that [`write`](Self::write) writes.
+    pub(super) fn finish(mut self, kind: &str, placed: Value) -> Result<Value> {
         let fitted = self.fitter.fit(kind, placed);
-        xml.elements(&fitted.ok_or_else(|| Error::other("ISO 20022 allows no amount so large"))?)?;
+        let mut fitted = fitted.ok_or_else(too_large)?;
         let is_whole = !self.fitter.has_lost && self.elements.is_empty();
-        let Some(details) = self.details.filter(|_| !is_whole) else { return Ok(()) };
+        let Some(details) = self.details.filter(|_| !is_whole) else { return Ok(fitted) };
         let text = str::from_utf8(details).ok().filter(|it| printable(it) == *it);
         let (name, content) =
             text.map_or(("Hex", hex::encode(&**details)), |it| ("Text", it.into()));
         let whole = json!({ "@xmlns": "urn:kestrel:details", name: content });
-        xml.elements(&json!({ "SplmtryData": { "Envlp": { "Details": whole } } }))
+        fitted["SplmtryData"] = json!({ "Envlp": { "Details": whole } });
+        Ok(fitted)
     }
 }
 
@@ -173,6 +174,10 @@ pub(super) fn remittance(reference: &str) -> Value {
     const LINE_CHARS_MAX: usize = 140;
     let characters = Vec::from_iter(printable(reference).chars());
     json!({ "Ustrd": Vec::from_iter(characters.chunks(LINE_CHARS_MAX).map(String::from_iter)) })
+}
+
+pub(super) fn too_large() -> Error {
+    Error::other("ISO 20022 allows no amount so large")
 }
 
 pub(super) fn check_currency(currency: Currency) -> Result<()> {

@@ -4,7 +4,8 @@
 //! word.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::HashMap,
+    fmt::Display,
     io::{Result, Write},
 };
 
@@ -17,11 +18,33 @@ use serde_json::{Value, json};
 
 use super::{
     draft::{self, Draft},
-    xml::{Xml, identifier, time, uetr, unhyphenated},
+    xml::{Layout, Xml, identifier, time, uetr, unhyphenated},
 };
 use crate::{Directory, ids};
 
-const UNKNOWN: &str = "NOTPROVIDED";
+pub(super) const UNKNOWN: &str = "NOTPROVIDED";
+
+/// The currencies of the member's accounts, as far as they have been read.
+#[derive(Default)]
+pub(super) struct Currencies(HashMap<AccountId, Currency>);
+
+impl Currencies {
+    const KNOWN_MAX: usize = 1 << 20;
+
+    pub(super) async fn of(
+        &mut self,
+        client: &Client,
+        account: AccountId,
+    ) -> std::result::Result<Currency, Error> {
+        if let Some(known) = self.0.get(&account) {
+            return Ok(*known);
+        } else if self.0.len() == Self::KNOWN_MAX {
+            self.0.clear();
+        }
+        let currency = client.balance(account, Freshness::Session).await?.currency;
+        Ok(*self.0.entry(account).or_insert(currency))
+    }
+}
 
 /// An offer to the member, or money that reached it unasked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +73,16 @@ impl Incoming {
         entries: Vec<FeedEntry>,
         events: Vec<FeedEvent>,
     ) -> std::result::Result<Vec<Self>, Error> {
-        let (payee, mut currencies) = (client.identity().member, HashMap::<AccountId, _>::new());
+        Self::among_with(client, &mut Currencies::default(), &entries, &events).await
+    }
+
+    pub(super) async fn among_with(
+        client: &Client,
+        currencies: &mut Currencies,
+        entries: &[FeedEntry],
+        events: &[FeedEvent],
+    ) -> std::result::Result<Vec<Self>, Error> {
+        let payee = client.identity().member;
         let is_acceptance = |entry: &FeedEntry| {
             entry
                 .sent
@@ -58,18 +90,13 @@ impl Incoming {
                 .is_some_and(|it| matches!(it.request.operation, Operation::Accept { .. }))
         };
         let mut all = Vec::new();
-        for FeedEntry { place, time, received, .. } in
-            entries.into_iter().filter(|it| !is_acceptance(it))
+        for &FeedEntry { place, time, ref received, .. } in
+            entries.iter().filter(|it| !is_acceptance(it))
         {
             for credit in received {
                 let Some(from) = credit.from else { continue };
-                let currency = match currencies.entry(credit.to) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(new) => {
-                        *new.insert(client.balance(credit.to, Freshness::Session).await?.currency)
-                    }
-                };
-                let reference = credit.reference.map(Box::from);
+                let currency = currencies.of(client, credit.to).await?;
+                let reference = credit.reference.as_deref().map(Box::from);
                 all.push(Self {
                     place,
                     leg: credit.leg,
@@ -81,11 +108,11 @@ impl Incoming {
                     currency,
                     lifetime_ms: None,
                     returns: credit.returns,
-                    details: credit.details,
+                    details: credit.details.clone(),
                 });
             }
         }
-        for FeedEvent { place, time, event, details } in events {
+        for &FeedEvent { place, time, ref event, ref details } in events {
             if let EventKind::Offered { id, lifetime_ms } = event.kind
                 && event.payee == payee
             {
@@ -100,7 +127,7 @@ impl Incoming {
                     currency: event.currency,
                     lifetime_ms: Some(lifetime_ms),
                     returns: None,
-                    details,
+                    details: details.clone(),
                 });
             }
         }
@@ -110,25 +137,31 @@ impl Incoming {
 
     /// Writes a pacs.008.001.08 or a pacs.004.001.10. The same payment always gives the same message.
     pub fn write(&self, out: impl Write, directory: &Directory) -> Result<()> {
+        self.write_as((out, Layout::Indented), directory)
+    }
+
+    pub(super) fn write_as(&self, out: (impl Write, Layout), directory: &Directory) -> Result<()> {
+        let (names, element) = match self.returns {
+            None => (["pacs.008.001.08", "FIToFICstmrCdtTrf"], "CdtTrfTxInf"),
+            Some(_) => (["pacs.004.001.10", "PmtRtr"], "TxInf"),
+        };
+        let transaction = self.transaction(directory)?;
+        let header = json!({ "NbOfTxs": "1", "SttlmInf": { "SttlmMtd": "CLRG" } });
+        // Two payers may choose one MsgId, and one message may pay a bank twice.
+        Xml::message_with(out, names, &self.name(), time(self.time)?, &header, |xml| {
+            xml.within(&[element], |xml| xml.elements(&transaction))
+        })
+    }
+
+    /// The elements of its message's one transaction.
+    pub(super) fn transaction(&self, directory: &Directory) -> Result<Value> {
         draft::check_currency(self.currency)?;
         let (mut draft, recorded) = (Draft::of(self.details.as_ref()), time(self.time)?);
-        // Two payers may choose one MsgId, and one message may pay a bank twice.
-        let id = self.name();
         draft.take(&["MsgId"]);
         draft.take(&["PmtInfId"]);
-        let (names, element, kind, mut placed) = match self.returns {
-            None => (
-                ["pacs.008.001.08", "FIToFICstmrCdtTrf"],
-                "CdtTrfTxInf",
-                "Transfer",
-                self.transfer(&mut draft, directory),
-            ),
-            Some(of) => (
-                ["pacs.004.001.10", "PmtRtr"],
-                "TxInf",
-                "Return",
-                self.payment_return(&mut draft, of),
-            ),
+        let (kind, mut placed) = match self.returns {
+            None => ("Transfer", self.transfer(&mut draft, directory)),
+            Some(of) => ("Return", self.payment_return(&mut draft, of)),
         };
         let settled =
             self.lifetime_ms.is_none().then(|| json!({ "CdtDtTm": format!("{recorded:.3}") }));
@@ -141,18 +174,21 @@ impl Incoming {
             placed[name] = draft.overrule(&[name], truth);
         }
         draft.place_rest(&mut placed);
-        let header = json!({ "NbOfTxs": "1", "SttlmInf": { "SttlmMtd": "CLRG" } });
-        Xml::message_with(out, names, &id, recorded, &header, |xml| {
-            xml.within(&[element], |xml| draft.write(xml, kind, placed))
-        })
+        draft.finish(kind, placed)
+    }
+
+    /// `offered`, `settled` or `returned`.
+    pub fn code(&self) -> &'static str {
+        match (self.lifetime_ms, self.returns) {
+            (Some(_), _) => "offered",
+            (None, Some(_)) => "returned",
+            (None, None) => "settled",
+        }
     }
 
     /// Its place, its leg and the end of its time. A recovery may give the place of a lost payment to another.
     pub fn name(&self) -> String {
-        format!(
-            "{}-{}-{}-{:08x}",
-            self.place.height, self.place.index, self.leg, self.time.0 as u32
-        )
+        message_name(self.place, self.leg, self.time)
     }
 
     fn transfer(&self, draft: &mut Draft<'_>, directory: &Directory) -> Value {
@@ -214,8 +250,12 @@ impl Incoming {
     }
 }
 
+pub(super) fn message_name(place: Place, part: impl Display, time: Timestamp) -> String {
+    format!("{}-{}-{part}-{:08x}", place.height, place.index, time.0 as u32)
+}
+
 /// The `TxId` and the UETR. An answer or a return that repeats them must lead to the payment `id`, and to no other.
-fn name(
+pub(super) fn name(
     draft: &mut Draft<'_>,
     [transaction, unique]: [&[&str]; 2],
     id: Option<PaymentId>,

@@ -4,10 +4,10 @@ use std::io::{Result, Write};
 
 use jiff::Timestamp;
 use kestrel_api::inert_cell;
-use kestrel_types::{Place, Refusal};
+use kestrel_types::{PaymentId, Place, Refusal};
 
 use super::xml::{ID_CHARS_MAX, Xml, printable, uetr, unhyphenated};
-use crate::{Item, PaymentFile, Status};
+use crate::{Names, PaymentFile, Status};
 
 const EXPLANATION_CHARS_MAX: usize = 105;
 
@@ -36,20 +36,21 @@ pub fn pacs_002(
         })?;
         let mut transactions = file.items.iter().zip(statuses);
         transactions.try_for_each(|(item, status)| {
-            xml.within(&["TxInfAndSts"], |xml| transaction(xml, item, status))
+            xml.within(&["TxInfAndSts"], |xml| transaction(xml, item.id, &item.names, status))
         })
     })
 }
 
-fn transaction(
+pub(super) fn transaction(
     xml: &mut Xml<impl Write>,
-    Item { id, names, .. }: &Item,
+    id: PaymentId,
+    names: &Names,
     status: &Status,
 ) -> Result<()> {
     xml.identifier("OrgnlInstrId", names.instruction.as_deref())?;
     xml.identifier("OrgnlEndToEndId", names.end_to_end.as_deref())?;
     xml.identifier("OrgnlTxId", names.transaction.as_deref())?;
-    xml.optional("OrgnlUETR", uetr(*id))?;
+    xml.optional("OrgnlUETR", uetr(id))?;
     xml.text(&["TxSts"], iso_status(status))?;
     if let Some((code, explanation)) = status.reason() {
         xml.within(&["StsRsnInf"], |xml| {
@@ -57,7 +58,7 @@ fn transaction(
             xml.text(&["AddtlInf"], &shortened(&explanation, EXPLANATION_CHARS_MAX))
         })?;
     }
-    xml.text(&["AcctSvcrRef"], &unhyphenated(*id))?;
+    xml.text(&["AcctSvcrRef"], &unhyphenated(id))?;
     xml.optional("ClrSysRef", status.place().map(place))
 }
 
@@ -74,7 +75,7 @@ fn shortened(text: &str, chars_max: usize) -> String {
     printable(text).chars().take(chars_max).collect()
 }
 
-fn place(Place { height, index }: Place) -> String {
+pub(super) fn place(Place { height, index }: Place) -> String {
     format!("{height}:{index}")
 }
 

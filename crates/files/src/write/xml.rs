@@ -17,6 +17,14 @@ use serde_json::Value;
 /// The most characters in an identifier.
 pub(super) const ID_CHARS_MAX: usize = 35;
 
+/// How a message is laid out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Layout {
+    Indented,
+    /// With no space between its elements.
+    Compact,
+}
+
 pub(super) struct Xml<W: Write>(Writer<W>);
 
 impl<W: Write> Xml<W> {
@@ -28,19 +36,22 @@ impl<W: Write> Xml<W> {
         body: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let id = format!("KESTREL-{}", created.as_nanosecond());
-        Self::message_with(out, names, &id, created, &Value::Null, body)
+        Self::message_with((out, Layout::Indented), names, &id, created, &Value::Null, body)
     }
 
     /// Likewise, with this `id` and with further elements in its `header`.
     pub(super) fn message_with(
-        out: W,
+        (out, layout): (W, Layout),
         [name, element]: [&str; 2],
         id: &str,
         created: Timestamp,
         header: &Value,
         body: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let mut xml = Self(Writer::new_with_indent(out, b' ', 1));
+        let mut xml = Self(match layout {
+            Layout::Indented => Writer::new_with_indent(out, b' ', 1),
+            Layout::Compact => Writer::new(out),
+        });
         let namespace = format!("urn:iso:std:iso:20022:tech:xsd:{name}");
         xml.0.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
         xml.0.write_event(Event::Start(
@@ -122,7 +133,7 @@ pub(super) fn printable(text: &str) -> String {
 }
 
 /// A member's text as an identifier, unless it is too long. Part of one would name something else.
-pub(super) fn identifier(text: &str) -> Option<String> {
+pub(crate) fn identifier(text: &str) -> Option<String> {
     Some(printable(text)).filter(|id| (1..=ID_CHARS_MAX).contains(&id.chars().count()))
 }
 
@@ -131,7 +142,7 @@ pub(super) fn time(of_ledger: kestrel_types::Timestamp) -> Result<Timestamp> {
 }
 
 /// The id as a UETR, which must be a UUID of version 4.
-pub(super) fn uetr(id: PaymentId) -> Option<String> {
+pub(crate) fn uetr(id: PaymentId) -> Option<String> {
     (PaymentId::from_random(id.0) == id).then(|| id.to_string())
 }
 

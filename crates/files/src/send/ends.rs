@@ -1,0 +1,54 @@
+//! Finds out how the offers of an earlier run have ended.
+
+use std::collections::HashMap;
+
+use futures_util::future::try_join_all;
+use kestrel_api::Cursor;
+use kestrel_client::{Error, FeedEvent, Freshness, PaymentSearch};
+use kestrel_types::{EventKind, PaymentId};
+
+use super::{READS_MAX, Run, Status};
+
+/// The statuses of the offers that are not known to have ended.
+type Open<'a> = HashMap<PaymentId, &'a mut Status>;
+
+impl Run<'_> {
+    /// Notes the offers that have ended. A few are searched for, since a busy member's feed is long. For more, it
+    /// reads the member's events from the first offer up to the present.
+    pub(super) async fn follow_offers(&self, statuses: &mut [Status]) -> Result<(), Error> {
+        let (client, rows) = (self.client, self.file.items.iter().zip(statuses));
+        let offered = rows.filter(|(_, status)| matches!(status, Status::Offered(_)));
+        let mut open = Open::from_iter(offered.map(|(item, status)| (item.id, status)));
+        let Some(first) = open.values().filter_map(|status| status.place()).min() else {
+            return Ok(());
+        };
+        if open.len() <= READS_MAX {
+            let search = async |id| {
+                let search = PaymentSearch::by_id(id).sent_by(client.identity().member);
+                self.common.read(client.find_payments(&search, Freshness::Session)).await
+            };
+            for found in try_join_all(open.keys().copied().map(&search)).await? {
+                self.note_ends(found.events, &mut open);
+            }
+            return Ok(());
+        }
+        let now = client.feed_from_now().await?.cursor();
+        // Only a cursor from a replica names its timeline.
+        let mut feed = client.feed(Cursor { height: first.height, ..now }).only_events();
+        while feed.cursor() < now && !open.is_empty() {
+            self.note_ends(feed.next_page().await?.events, &mut open);
+        }
+        Ok(())
+    }
+
+    fn note_ends(&self, events: Vec<FeedEvent>, open: &mut Open<'_>) {
+        for told in events {
+            if let EventKind::OfferEnded(id, end) = told.event.kind
+                && told.event.payer == self.client.identity().member
+                && let Some(status) = open.remove(&id)
+            {
+                *status = Status::of_end(end, told.place);
+            }
+        }
+    }
+}

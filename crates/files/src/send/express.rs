@@ -1,0 +1,236 @@
+//! Sends a steady flow of messages under the ids and claims of [`send`](super::send), with no read for each.
+//!
+//! What `send` reads for every file is read here once, and renewed. None of it need be fresh: the ledger turns away a
+//! request whose timeline or `since` is out of date. A message for which those facts are not enough, or whose name is
+//! taken, goes through `send`. See `journal/decisions/connector.md`.
+
+use std::{sync::Arc, time::Duration};
+
+use jiff::Timestamp;
+use kestrel_client::{Client, Error, Freshness};
+use kestrel_types::{Header, Height, ReadToken, RulesVersion, TimelineId};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::{
+    Common, Run, SendError, Sent, Status, age, check_paying_accounts, claim::Content,
+    history::SEARCHED_MAX, send_with,
+};
+use crate::{Action, KnownOffers, PaymentFile};
+
+/// The most messages that go through `send` at once. Each makes dozens of reads.
+const FULL_RUNS_MAX: usize = 8;
+/// A date from a clock that is a little fast waits for the ledger's, for at most this long.
+const LEAD_MAX: Duration = Duration::from_secs(30);
+
+/// A member's sender of messages, which any number of tasks may share. It keeps nothing that a restart could lose.
+pub struct Express {
+    client: Client,
+    common: Common,
+    facts: Mutex<Option<Facts>>,
+    /// Held while the facts or the date are read, so that many messages share one read.
+    reading: tokio::sync::Mutex<()>,
+    full_runs: Semaphore,
+}
+
+/// What the ledger has said of itself.
+#[derive(Clone, Copy)]
+struct Facts {
+    timeline: TimelineId,
+    rules: RulesVersion,
+    /// No later block has an earlier date.
+    date: Timestamp,
+    /// The `since` of whatever was made after `retained_from`.
+    since: ReadToken,
+    retained_from: Timestamp,
+    /// The date of the last retained block from before rules 4. What is older may have been sent with no claim.
+    claimed_from: Timestamp,
+}
+
+impl Express {
+    /// It reads nothing until it is used.
+    pub fn new(client: Client) -> Self {
+        let (facts, reading) = Default::default();
+        let full_runs = Semaphore::new(FULL_RUNS_MAX);
+        Self { client, common: Common::new(true), facts, reading, full_runs }
+    }
+
+    /// The offers that it need not look up to check an answer. An [`Inbox`](crate::write::Inbox) adds them.
+    pub fn offers(&self) -> Arc<KnownOffers> {
+        self.common.offers.clone()
+    }
+
+    /// Sends a message or an instruction as [`send`](super::send) does. But an instant payment whose time is up is
+    /// refused in the ledger, so that its sender has a final answer even if an earlier attempt is on its way.
+    pub async fn send(&self, file: &PaymentFile) -> Result<Sent, SendError> {
+        let facts = self.facts().await?;
+        if facts.suffice_for(file)
+            && let Some(sent) = self.send_by(facts, file).await?
+        {
+            return Ok(sent);
+        }
+        let _turn = self.full_runs.acquire().await;
+        Box::pin(send_with(&self.client, &self.common, file, &|_, _| {})).await
+    }
+
+    /// `None` if the message's name is taken, and no row has been sent.
+    async fn send_by(&self, facts: Facts, file: &PaymentFile) -> Result<Option<Sent>, SendError> {
+        let (client, common, start) = (&self.client, &self.common, self.client.token());
+        check_paying_accounts(client, common, &file.items).await?;
+        let is_retained = file.created.is_some_and(|it| it > facts.retained_from);
+        // This rules nothing out, but an id that is retained still gets its outcome.
+        let since = if is_retained { facts.since } else { ReadToken(0) };
+        let (operations, late) = Default::default();
+        let (timeline, progress) = (facts.timeline, &|_, _| {});
+        let mut run = Run { client, common, file, operations, late, timeline, since, progress };
+        let takes_details = run.prepare(Some(facts.rules)).await?;
+        let statuses = self.claim_and_pay(&mut run).await.transpose();
+        let Some(statuses) = statuses else { return Ok(None) };
+        run.conclude(statuses, start, takes_details).await.map(Some)
+    }
+
+    async fn claim_and_pay(&self, run: &mut Run<'_>) -> Result<Option<Vec<Status>>, SendError> {
+        let (file, mut bindings) = (run.file, vec![Ok(None); run.file.items.len()]);
+        if is_answer(file) {
+            return Ok(Some(run.pay(&bindings).await?));
+        } else if !file.is_json() {
+            let name = Content::of(&file.items).claim(&run.name(), 0, false);
+            // A few rows' claims share the name's trip. If that is taken, they bar only other contents for their ids.
+            if file.items.len() > SEARCHED_MAX && run.try_claim(name.clone()).await?.is_none() {
+                return Ok(None);
+            }
+            let claims = Vec::from_iter([name].into_iter().chain(run.row_claims()));
+            let mut answers = run.submit_rest(&claims, drop).await;
+            match answers.remove(0) {
+                Err(Error::Conflict) => return Ok(None),
+                claimed => _ = claimed?,
+            }
+            bindings = run.bindings(answers, &[])?;
+        }
+        // A date rules out older history only if no attempt is recorded before it.
+        if let Some(created) = file.created
+            && !self.wait_for_date(created).await?
+        {
+            return Err(age::in_future(created));
+        }
+        Ok(Some(run.pay(&bindings).await?))
+    }
+
+    /// Whether the ledger's date reaches `date` soon.
+    async fn wait_for_date(&self, date: Timestamp) -> Result<bool, Error> {
+        let lead = || {
+            let known = self.facts.lock().map_or(Timestamp::MIN, |it| it.date);
+            Duration::try_from(date.duration_since(known)).ok().filter(|it| !it.is_zero())
+        };
+        while lead().is_some() {
+            let reading = self.reading.lock().await;
+            for makes_block in [false, true] {
+                if lead().is_some() {
+                    let newest = Box::pin(self.newest(makes_block)).await?;
+                    self.facts.lock().iter_mut().for_each(|it| it.date = age::time(newest.time));
+                }
+            }
+            drop(reading);
+            match lead() {
+                Some(lead) if lead > LEAD_MAX => return Ok(false),
+                Some(lead) => tokio::time::sleep(lead).await,
+                None => {}
+            }
+        }
+        Ok(true)
+    }
+
+    async fn newest(&self, makes_block: bool) -> Result<Header, Error> {
+        if makes_block {
+            self.client.member(self.client.identity().member, Freshness::Linearizable).await?;
+        }
+        Ok(self.client.header(None).await?.0)
+    }
+
+    async fn facts(&self) -> Result<Facts, Error> {
+        let known = || self.facts.lock().filter(|it| it.timeline == self.client.timeline());
+        if let Some(facts) = known() {
+            return Ok(facts);
+        }
+        let _reading = self.reading.lock().await;
+        match known() {
+            Some(facts) => Ok(facts),
+            None => Box::pin(self.read_facts()).await,
+        }
+    }
+
+    /// Reads the ledger's rules, date and floor again. Call it every few seconds.
+    pub async fn refresh(&self) -> Result<(), Error> {
+        self.facts().await?;
+        self.read_facts().await.map(drop)
+    }
+
+    async fn read_facts(&self) -> Result<Facts, Error> {
+        let client = &self.client;
+        let before = self.facts.lock().filter(|it| it.timeline == client.timeline());
+        if before.is_none() {
+            // A recovery may have lost accounts, and what earlier runs were told is then at or below the token.
+            self.common.accounts.lock().clear();
+            self.newest(true).await?;
+        }
+        let (timeline, newest) = (client.timeline(), self.newest(false).await?);
+        client.learn_date().await?;
+        let floor = age::below_floor(client).await?.next();
+        let (first, _) = client.header(Some(floor.min(newest.height))).await?;
+        let (since, retained_from) = match first.height {
+            Height(0 | 1) => (ReadToken(0), Timestamp::MIN),
+            _ => (ReadToken::of_parent(&first), age::time(first.time)),
+        };
+        let claimed_from = match before.filter(|it| it.rules >= RulesVersion::V4) {
+            Some(before) => before.claimed_from,
+            None => end_of_old_rules(client, &first, &newest).await?,
+        };
+        let (rules, date) = (newest.next_rules, age::time(newest.time));
+        let facts = Facts { timeline, rules, date, since, retained_from, claimed_from };
+        Ok(*self.facts.lock().insert(facts))
+    }
+}
+
+impl Facts {
+    /// Whether `send` would read nothing that these do not say, were the message's name new.
+    fn suffice_for(&self, file: &PaymentFile) -> bool {
+        let is_new = |created| {
+            // One from the future is refused before it has claimed its name.
+            created > self.retained_from.max(self.claimed_from)
+                && created < Timestamp::now() + LEAD_MAX / 2
+        };
+        let is_plain = !file.is_late && file.new_name.is_none();
+        file.is_json()
+            || is_plain && is_answer(file)
+            || is_plain
+                && file.created.is_some_and(is_new)
+                && file.due.as_ref().is_none_or(|it| it.time <= self.date)
+                && file.items.iter().all(|it| !it.origin.source.is_made())
+    }
+}
+
+fn is_answer(file: &PaymentFile) -> bool {
+    matches!(file.items[0].action, Action::Answer { .. })
+}
+
+/// The date of the last block from `first` to `newest` that is from before rules 4.
+async fn end_of_old_rules(
+    client: &Client,
+    first: &Header,
+    newest: &Header,
+) -> Result<Timestamp, Error> {
+    if newest.next_rules < RulesVersion::V4 {
+        return Ok(Timestamp::MAX);
+    } else if first.rules >= RulesVersion::V4 {
+        return Ok(Timestamp::MIN);
+    }
+    let (mut old, mut new) = ((first.height, first.time), newest.height.next());
+    while old.0.next() < new {
+        let (header, _) = client.header(Some(Height(old.0.0.midpoint(new.0)))).await?;
+        match header.rules >= RulesVersion::V4 {
+            true => new = header.height,
+            false => old = (header.height, header.time),
+        }
+    }
+    Ok(age::time(old.1))
+}

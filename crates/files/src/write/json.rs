@@ -1,0 +1,125 @@
+//! Statuses and messages as plain JSON. Ids and amounts are strings, which no language rounds.
+
+use kestrel_types::{Currency, MemberId, PaymentId, ReturnOf, Transfer};
+use serde_json::{Map, Value, json};
+
+use super::{Incoming, Message, inbox::Content, report::place, xml::time};
+use crate::{Directory, Status};
+
+/// The members of an object, of which those that are null are left out.
+#[derive(Default)]
+struct Fields(Map<String, Value>);
+
+impl Fields {
+    fn set(&mut self, name: &str, value: impl Into<Value>) {
+        let value = value.into();
+        if !value.is_null() {
+            self.0.insert(name.into(), value);
+        }
+    }
+
+    fn text(&mut self, name: &str, value: Option<impl ToString>) {
+        self.set(name, value.map(|it| it.to_string()));
+    }
+
+    fn reason(&mut self, status: &Status) {
+        let (code, explanation) = status.reason().unzip();
+        self.set("reason", code);
+        if let Status::Refused(_, why) = status {
+            self.set("refusal", why.code());
+        }
+        self.set("explanation", explanation);
+    }
+
+    fn payment(
+        &mut self,
+        id: Option<PaymentId>,
+        [payer, payee]: [Option<MemberId>; 2],
+        (transfer, currency): (&Transfer, Currency),
+        returns: Option<ReturnOf>,
+    ) {
+        self.text("id", id);
+        self.text("payer", payer);
+        self.text("payee", payee);
+        self.text("from", Some(transfer.from));
+        self.text("to", Some(transfer.to));
+        self.set("amount", currency.format_amount(transfer.amount.0));
+        self.text("currency", Some(currency));
+        self.set("reference", transfer.reference.as_deref());
+        self.text("payment", returns.map(|it| it.payment_id));
+        self.text("reason", returns.map(|it| it.reason));
+    }
+
+    /// The parties come from the message that ISO 20022 would have, so the same falsehoods are left out of both.
+    fn details(&mut self, payment: &Incoming, directory: &Directory) {
+        let Ok(transaction) = payment.transaction(directory) else {
+            return self.set("details_hex", payment.details.as_ref().map(|it| hex::encode(&**it)));
+        };
+        if payment.returns.is_none() {
+            self.set("debtor", party(&transaction, ["Dbtr", "DbtrAcct", "DbtrAgt"]));
+            self.set("creditor", party(&transaction, ["Cdtr", "CdtrAcct", "CdtrAgt"]));
+        }
+        let lines = [&transaction["RmtInf"]["Ustrd"], &transaction["RtrRsnInf"]["AddtlInf"]];
+        let text = String::from_iter(lines.into_iter().flat_map(texts));
+        self.set("text", Some(text).filter(|it| !it.is_empty()));
+        self.set("transaction", transaction);
+    }
+}
+
+/// How the transaction with this id stands.
+pub fn json_status(id: PaymentId, status: &Status) -> Value {
+    let mut fields = Fields::default();
+    fields.text("id", Some(id));
+    fields.set("status", status.code());
+    fields.set("place", status.place().map(place));
+    fields.reason(status);
+    fields.0.into()
+}
+
+pub(super) fn message(message: &Message, directory: &Directory) -> Value {
+    let mut fields = Fields::default();
+    fields.set("type", message.kind().join("."));
+    fields.set("place", place(message.place()));
+    fields.set("time", time(message.time()).ok().map(|it| format!("{it:.3}")));
+    match &message.0 {
+        Content::Payment(it) => {
+            fields.payment(
+                it.id,
+                [it.payer, Some(it.payee)],
+                (&it.transfer, it.currency),
+                it.returns,
+            );
+            fields.set("lifetime_ms", it.lifetime_ms);
+            fields.details(it, directory);
+        }
+        Content::Outcome(it) => {
+            fields.payment(
+                Some(it.id),
+                [Some(it.payer), it.payee],
+                (&it.transfer, it.currency),
+                it.returns,
+            );
+            fields.set("transaction_id", it.labels.names.transaction.as_deref());
+            fields.reason(&it.status);
+        }
+    }
+    fields.0.into()
+}
+
+fn party(transaction: &Value, [own, account, agent]: [&str; 3]) -> Value {
+    let (mut fields, own, account) =
+        (Fields::default(), &transaction[own], &transaction[account]["Id"]);
+    fields.set("name", own["Nm"].as_str().filter(|it| *it != super::incoming::UNKNOWN));
+    fields.set("account", account["IBAN"].as_str().or(account["Othr"]["Id"].as_str()));
+    fields.set("bic", transaction[agent]["FinInstnId"]["BICFI"].as_str());
+    let address = Vec::from_iter(texts(&own["PstlAdr"]["AdrLine"]));
+    fields.set("address", Some(address).filter(|it| !it.is_empty()).map(|it| json!(it)));
+    fields.set("country", own["PstlAdr"]["Ctry"].as_str());
+    fields.0.into()
+}
+
+/// The texts of an element that may repeat.
+fn texts(element: &Value) -> impl Iterator<Item = &str> {
+    let all = element.as_array().map_or(std::slice::from_ref(element), Vec::as_slice);
+    all.iter().filter_map(Value::as_str)
+}
