@@ -19,7 +19,7 @@ StandardOutput=file:/dev/ttyS0
 """
 # This kernel has NVMe and ext4 built in, so it needs neither its modules nor an initrd.
 SYSTEM = """apt-get update
-apt-get install --yes --no-install-recommends systemd-sysv udev dbus ca-certificates jq
+apt-get install --yes --no-install-recommends systemd-sysv udev dbus ca-certificates curl jq
 cd /tmp
 apt-get download $(apt-cache depends linux-image-cloud-amd64 | awk '/Depends/ { print $2 }')
 dpkg-deb --fsys-tarfile linux-image-*.deb | tar -xO --wildcards './boot/vmlinuz-*' > /vmlinuz
@@ -29,7 +29,7 @@ echo 'APT::Get::Assume-Yes "true"; quiet "2"; Dpkg::Use-Pty "false";' > /etc/apt
 
 @pytest.fixture(scope="module")
 def packages(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """Both packages, and a later version of each in `later`."""
+    """All the packages, and a later version of each in `later`."""
     out = tmp_path_factory.mktemp("packages")
     for revision, directory in ("", out), ("2", out / "later"):
         settings = f"DEB_REVISION={revision}", "DPKG_DEB_COMPRESSOR_TYPE=gzip", "DPKG_DEB_COMPRESSOR_LEVEL=1"
@@ -46,7 +46,7 @@ def test_an_operator_installs_runs_upgrades_and_purges_them(packages: Path, tmp_
     provision(root, SYSTEM)
     shutil.copytree(packages, root / "root", dirs_exist_ok=True)
     shutil.copy(Path(__file__).with_name("operator.sh"), root / "root")
-    for page in "deployment", "archive":
+    for page in "deployment", "archive", "connector":
         blocks = re.findall(r"```sh\n(.*?)```", (REPOSITORY / f"docs/{page}.md").read_text(), re.DOTALL)
         [steps] = [block for block in blocks if "apt-get install" in block]
         (root / f"root/{page}.sh").write_text(steps.replace("replica-N", "clearing/replica-0"))

@@ -116,7 +116,7 @@ pub(crate) fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
 }
 
 /// The file appears whole or not at all, and never replaces another command's.
-fn write_new(path: &Path, secret: &str) -> Result<()> {
+pub(crate) fn write_new(path: &Path, secret: &str) -> Result<()> {
     ensure!(!path.exists(), "it exists, and a key is never replaced: name a new file");
     path.parent().map_or(Ok(()), create_private_dir)?;
     let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;

@@ -5,6 +5,7 @@ mod archive;
 mod backup;
 mod bootstrap;
 mod certificate;
+mod connect;
 mod dev;
 mod dropped;
 mod first_keys;
@@ -55,6 +56,8 @@ enum Command {
     Dev(dev::Args),
     #[command(flatten)]
     Member(member::Command),
+    /// Run a bank's connector, through which its programs send and receive payments over local HTTP.
+    Connect(connect::Args),
     /// Found a cluster: its genesis, keys, certificates and one directory for each replica.
     Init(init::Args),
     /// Make a signing key on this machine, or show a key's public half.
@@ -93,6 +96,7 @@ fn main() -> ExitCode {
     let ended = match command {
         Command::Dev(args) => block_on(dev::run(args, json)),
         Command::Member(command) => block_on(member::run(command, json)),
+        Command::Connect(args) => block_on(connect::run(args, json)),
         Command::Init(args) => init::run(&args, json),
         Command::Key(command) => key::run(&command, json),
         Command::Start(args) => start::run(&args, json),

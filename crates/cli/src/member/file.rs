@@ -23,7 +23,7 @@ use tempfile::NamedTempFile;
 use super::{
     incoming,
     pay::iso_4217,
-    session::{Connection, FIRST_MEMBER},
+    session::{Connection, FIRST_MEMBER, Session},
 };
 use crate::output::{note, show};
 
@@ -34,11 +34,26 @@ const PROBLEMS_SHOWN_MAX: usize = 10;
 pub(crate) struct Args {
     #[command(subcommand)]
     command: Command,
-    /// The table of BICs and IBANs [default: directory.csv beside the profile, if any]
-    #[arg(long, global = true, env = "KESTREL_DIRECTORY", value_name = "FILE")]
-    directory: Option<PathBuf>,
+    #[command(flatten)]
+    directory: DirectoryFile,
     #[command(flatten)]
     connection: Connection,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct DirectoryFile {
+    /// The table of IBANs, and of BICs beyond the ledger's [default: directory.csv beside the profile, if any]
+    #[arg(long, global = true, env = "KESTREL_DIRECTORY", value_name = "FILE")]
+    directory: Option<PathBuf>,
+}
+
+impl DirectoryFile {
+    pub(crate) fn read(self, connection: &Connection) -> Result<Directory> {
+        let usual = Some(connection.layout().0.join("directory.csv")).filter(|path| path.exists());
+        let Some(path) = self.directory.or(usual) else { return Ok(Directory::default()) };
+        let read = || anyhow::Ok(Directory::read(&fs::read(&path)?)?);
+        read().with_context(|| path.display().to_string())
+    }
 }
 
 #[derive(Subcommand)]
@@ -55,7 +70,7 @@ enum Command {
         #[arg(long)]
         late: bool,
     },
-    /// Check a file and add it up. This needs no connection.
+    /// Check a file and add it up. This connects only to look for a BIC.
     Check(Input),
     /// Write what you were offered or paid as a pacs.008, with its parties, and a return as a pacs.004.
     Incoming(incoming::Args),
@@ -71,7 +86,7 @@ enum Command {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 struct Input {
     /// CSV, or a pain.001, pacs.008, pacs.002 or pacs.004.
     file: PathBuf,
@@ -114,7 +129,11 @@ struct Input {
 }
 
 impl Input {
-    fn read(self, directory: &Directory) -> Result<PaymentFile> {
+    fn bytes(&self) -> Result<Vec<u8>> {
+        fs::read(&self.file).with_context(|| self.file.display().to_string())
+    }
+
+    fn read(self, bytes: &[u8], directory: &Directory) -> Result<PaymentFile> {
         let Self {
             file,
             count,
@@ -142,8 +161,8 @@ impl Input {
             without_details,
             payer,
         };
-        let read = || anyhow::Ok(PaymentFile::read(&fs::read(&file)?, directory, &terms)?);
-        let mut read = read().with_context(|| file.display().to_string())?;
+        let mut read = PaymentFile::read(bytes, directory, &terms)
+            .with_context(|| file.display().to_string())?;
         read.due.take_if(|_| early);
         Ok(read)
     }
@@ -153,16 +172,23 @@ pub(super) async fn run(
     Args { command, directory, connection }: Args,
     json: bool,
 ) -> Result<ExitCode> {
-    let usual = Some(connection.layout().0.join("directory.csv")).filter(|path| path.exists());
-    let directory =
-        directory.or(usual).map(|path| read_directory(&path)).transpose()?.unwrap_or_default();
+    let directory = directory.read(&connection)?;
     match command {
         Command::Send { input, report, late } => {
             send(input, report, late, &directory, &connection, json).await
         }
         Command::Check(input) => {
             let path = input.file.display().to_string();
-            let file = input.read(&directory)?;
+            let bytes = input.bytes()?;
+            let mut file = input.clone().read(&bytes, &directory);
+            if file.is_err()
+                && Directory::is_needed_by(&bytes)
+                && let Ok(session) = connection.open(FIRST_MEMBER, json)
+                && let Ok(directory) = with_bics(&directory, &session).await
+            {
+                file = input.read(&bytes, &directory);
+            }
+            let file = file?;
             file.due
                 .iter()
                 .try_for_each(|due| due.check(Timestamp::now()))
@@ -173,13 +199,15 @@ pub(super) async fn run(
             show(json, &summary, text)
         }
         Command::Incoming(args) => {
-            incoming::run(args, &connection.open(FIRST_MEMBER, json)?, &directory).await
+            let session = connection.open(FIRST_MEMBER, json)?;
+            incoming::run(args, &session, &with_bics(&directory, &session).await?).await
         }
         Command::Statement { account, date, notification } => {
             let session = connection.open(MemberId::OPERATOR, json)?;
             let day = session
                 .wait("the statement", AccountDay::fetch(&session.client, account, date))
                 .await?;
+            let directory = with_bics(&directory, &session).await?;
             let write = if notification { write::camt_054 } else { write::camt_053 };
             write(BufWriter::new(io::stdout()), &day, &directory, Timestamp::now())?;
             Ok(ExitCode::SUCCESS)
@@ -187,9 +215,10 @@ pub(super) async fn run(
     }
 }
 
-fn read_directory(path: &Path) -> Result<Directory> {
-    let read = || anyhow::Ok(Directory::read(&fs::read(path)?)?);
-    read().with_context(|| path.display().to_string())
+/// The directory with the ledger's BICs.
+async fn with_bics(directory: &Directory, session: &Session) -> Result<Directory> {
+    let members = session.wait("the directory", Directory::fetch_bics(&session.client)).await?;
+    Ok(directory.clone().with_bics(&members))
 }
 
 async fn send(
@@ -202,10 +231,20 @@ async fn send(
 ) -> Result<ExitCode> {
     const UNSENT: &str = "this run sent nothing";
     let path = input.file.clone();
-    let mut file = input.read(directory).context(UNSENT)?;
+    let (bytes, mut opened) = (input.bytes().context(UNSENT)?, None);
+    let mut file = match Directory::is_needed_by(&bytes) {
+        true => {
+            let session = opened.insert(connection.open(FIRST_MEMBER, json)?);
+            let directory = with_bics(directory, session).await.context(UNSENT)?;
+            input.read(&bytes, &directory)
+        }
+        false => input.read(&bytes, directory),
+    }
+    .context(UNSENT)?;
+    drop(bytes);
     file.is_late = late;
     let report = report.map(|to| Report::begin(to, &path)).transpose().context(UNSENT)?;
-    let session = connection.open(FIRST_MEMBER, json)?;
+    let session = opened.map_or_else(|| connection.open(FIRST_MEMBER, json), Ok)?;
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} {msg}, {eta} left")?;
     let bar = ProgressBar::new(file.items.len() as u64)

@@ -12,7 +12,7 @@ mod date;
 pub(crate) mod day;
 pub(crate) mod describe;
 mod details;
-mod file;
+pub(crate) mod file;
 mod find;
 mod floor;
 mod history;

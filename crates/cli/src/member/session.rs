@@ -29,7 +29,7 @@ use crate::{
 /// A wait longer than this is explained while it lasts.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 /// Whose key pays if the command names none: the first member of `kestrel dev`.
-pub(super) const FIRST_MEMBER: MemberId = MemberId(1);
+pub(crate) const FIRST_MEMBER: MemberId = MemberId(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -116,11 +116,19 @@ impl Connection {
 
     /// The key that was named, or else the one in the file `default`, and its file.
     fn key_or(&self, default: &Path) -> Result<(MemberKey, PathBuf)> {
-        let path = match (self.acting_as, &self.key) {
+        let path = self.key_path_or(default);
+        Ok((read_key(&path).context("no key: name one with --key or --as")?, path))
+    }
+
+    pub(crate) fn key_path_or(&self, default: &Path) -> PathBuf {
+        match (self.acting_as, &self.key) {
             (Some(member), _) => self.layout().key(member),
             (None, path) => path.as_deref().unwrap_or(default).to_owned(),
-        };
-        Ok((read_key(&path).context("no key: name one with --key or --as")?, path))
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Duration {
+        Duration::from_millis(self.deadline_ms.into())
     }
 
     /// Makes a client with the key that was named, or else with the one in the file `default`.
@@ -133,7 +141,7 @@ impl Connection {
         profile: Profile,
         (key, path): (MemberKey, PathBuf),
     ) -> Result<(Client, Profile)> {
-        let deadline = Duration::from_millis(self.deadline_ms.into());
+        let deadline = self.deadline();
         let signature_lifetime = Duration::from_secs(self.signature_lifetime_s.into());
         let options = Options {
             deadline,

@@ -1,0 +1,278 @@
+//! `POST /v1/messages`: sends a message, and answers with how each of its transactions stands.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::join_all;
+use http_body_util::BodyExt;
+use hyper::{
+    Request, StatusCode, Uri,
+    body::{Body, Incoming},
+    header::{HeaderName, HeaderValue},
+};
+use jiff::Timestamp;
+use kestrel_client::{Error, Obstacle};
+use kestrel_files::{
+    Directory, FileError, Input, PaymentFile, SendError, Sent, Status, Terms, write,
+};
+use kestrel_types::OFFER_LIFETIME_MS_MAX;
+use serde_json::{Value, json};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use crate::{
+    Connector, banks,
+    query::{Format, Query},
+    reply::{JSON, Problem, Reply, XML, reply},
+};
+
+const BODY_BYTES_MAX: usize = 16 << 20;
+/// The most bytes of all the messages that are under way. Each takes some ten times its size once it is read.
+pub(crate) const ROOM_BYTES: u32 = 64 << 20;
+/// A longer message takes over a millisecond to read.
+const SMALL_BYTES_MAX: usize = 32 << 10;
+const INSTRUCTIONS_MAX: usize = 10_000;
+/// How long a body may take to arrive.
+const ARRIVAL_MAX: Duration = Duration::from_secs(30);
+
+/// The options of `kestrel file send`, under the same names.
+struct Options {
+    terms: Terms,
+    is_late: bool,
+    is_early: bool,
+    /// Whether any of the above was given.
+    has_any: bool,
+    format: Option<Format>,
+}
+
+impl Options {
+    fn of(uri: &Uri) -> Result<Self, Problem> {
+        let mut query = Query::of(uri);
+        let (format, has_any) = (query.take("format")?, !query.is_empty());
+        let (lifetime_ms, settles) =
+            (query.take("lifetime-ms")?, query.flag("settle")? == Some(true));
+        if lifetime_ms.is_some_and(|it| settles || !(1..=OFFER_LIFETIME_MS_MAX).contains(&it)) {
+            let why = format!(
+                "`lifetime-ms` must be from 1 to {OFFER_LIFETIME_MS_MAX}, and does not go with `settle`"
+            );
+            return Err(Problem::invalid(why));
+        }
+        let terms = Terms {
+            offer_lifetime_ms: (!settles).then_some(lifetime_ms.unwrap_or(OFFER_LIFETIME_MS_MAX)),
+            is_lifetime_chosen: lifetime_ms.is_some(),
+            message_id: query.take("message-id")?,
+            payer: query.take("payer")?,
+            without_details: query.flag("without-details")? == Some(true),
+            ..Terms::default()
+        };
+        let (is_late, is_early) =
+            (query.flag("late")? == Some(true), query.flag("early")? == Some(true));
+        query.finish().map(|()| Self { terms, is_late, is_early, has_any, format })
+    }
+}
+
+impl Connector {
+    pub(crate) async fn send(
+        self: &Arc<Self>,
+        request: &mut Request<Incoming>,
+    ) -> Result<Reply, Problem> {
+        let options = Options::of(request.uri())?;
+        let arrival = timeout(ARRIVAL_MAX, receive(request.body_mut(), &self.room)).await;
+        let late =
+            |_| Problem(StatusCode::REQUEST_TIMEOUT, "the body did not arrive within 30 s".into());
+        let ((body, room), begun) = (arrival.map_err(late)??, Instant::now());
+        let reply = if body.len() <= SMALL_BYTES_MAX {
+            // Each call has the deadline, but a message may also wait for its turn.
+            let unknown = |_| {
+                Problem::unavailable(
+                    "not yet known: the ledger has not answered. Send the same again",
+                )
+            };
+            timeout(3 * self.deadline, self.carry_out(&body, options)).await.map_err(unknown)?
+        } else {
+            self.aside(async move |it| (it.carry_out(&body, options).await, room).0).await
+        };
+        self.metrics.send_seconds.observe(begun.elapsed().as_secs_f64());
+        reply
+    }
+
+    async fn carry_out(&self, body: &[u8], options: Options) -> Result<Reply, Problem> {
+        match self.read(body, &options.terms).await? {
+            Input::Message(mut file) => {
+                file.is_late = options.is_late;
+                file.due.take_if(|_| options.is_early);
+                let Sent { statuses, shortfall, .. } =
+                    self.express.send(&file).await.map_err(unsent)?;
+                let mut reply = match options.format {
+                    Some(Format::Json) => self.report(
+                        &statuses,
+                        JSON,
+                        json_line(&json_statuses(&file, &statuses).into()),
+                    ),
+                    _ => {
+                        let mut report = Vec::with_capacity(1024);
+                        write::pacs_002(&mut report, &file, &statuses, Timestamp::now())
+                            .map_err(Problem::unavailable)?;
+                        self.report(&statuses, XML, report)
+                    }
+                };
+                if let Some(warning) =
+                    shortfall.map(|it| HeaderValue::from_static(it.explanation()))
+                {
+                    reply.headers_mut().insert("kestrel-warning", warning);
+                }
+                Ok(reply)
+            }
+            _ if options.has_any || options.format == Some(Format::Iso) => Err(Problem::invalid(
+                "the parameters are for ISO 20022 messages: JSON says all itself",
+            )),
+            Input::Instruction(file) => {
+                let Sent { statuses, .. } =
+                    self.express.send(&file).await.map_err(|it| unsent(without_line(it)))?;
+                Ok(self.report(&statuses, JSON, json_line(&json_statuses(&file, &statuses)[0])))
+            }
+            Input::Instructions(files) => Box::pin(self.carry_out_all(&files)).await,
+        }
+    }
+
+    /// Each instruction stands alone, so one that does not fit the ledger stops no other.
+    async fn carry_out_all(&self, files: &[PaymentFile]) -> Result<Reply, Problem> {
+        if files.len() > INSTRUCTIONS_MAX {
+            return Err(Problem(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("an array holds at most {INSTRUCTIONS_MAX} instructions"),
+            ));
+        }
+        let (mut lines, mut statuses, mut is_any_unfit) = (Vec::new(), Vec::new(), false);
+        for (file, sent) in
+            files.iter().zip(join_all(files.iter().map(|it| self.express.send(it))).await)
+        {
+            let id = file.items[0].id;
+            let status = match sent.map_err(without_line) {
+                Ok(mut sent) => sent.statuses.remove(0),
+                Err(SendError::Client(error)) => Status::Unknown(error),
+                Err(SendError::File(why)) => {
+                    lines.push(json!({ "id": id.to_string(), "status": "invalid", "explanation": why.to_string() }));
+                    is_any_unfit = true;
+                    continue;
+                }
+            };
+            lines.push(write::json_status(id, &status));
+            statuses.push(status);
+        }
+        let mut reply = self.report(&statuses, JSON, json_line(&lines.into()));
+        if is_any_unfit && reply.status() == StatusCode::OK {
+            *reply.status_mut() = StatusCode::UNPROCESSABLE_ENTITY;
+            reply.headers_mut().insert(STATUS_HEADER, HeaderValue::from_static("invalid"));
+        }
+        Ok(reply)
+    }
+
+    /// A message that names a bank which has only just been given its BIC is read again.
+    async fn read(&self, body: &[u8], terms: &Terms) -> Result<Input, Problem> {
+        let directory = self.banks.directory().await.map_err(Problem::unavailable)?;
+        let read = Input::read(body, &directory, terms);
+        if read.is_err() && Directory::is_needed_by(body) {
+            let renewal = Box::pin(self.banks.renew(banks::AGE_MAX_IN_DOUBT));
+            let newer = renewal.await.map_err(Problem::unavailable)?;
+            if !Arc::ptr_eq(&newer, &directory) {
+                return Input::read(body, &newer, terms).map_err(Problem::invalid);
+            }
+        }
+        read.map_err(Problem::invalid)
+    }
+
+    /// The status of the answer is that of the transaction which asks the most of its sender.
+    fn report(&self, statuses: &[Status], kind: &'static str, body: Vec<u8>) -> Reply {
+        statuses.iter().for_each(|it| self.metrics.count_transaction(it));
+        let worst = statuses.iter().max_by_key(|it| urgency(it));
+        let mut reply = reply(worst.map_or(StatusCode::OK, |it| urgency(it).0), kind, body);
+        reply
+            .headers_mut()
+            .extend(worst.map(|it| (STATUS_HEADER, HeaderValue::from_static(it.code()))));
+        reply
+    }
+}
+
+const STATUS_HEADER: HeaderName = HeaderName::from_static("kestrel-status");
+
+fn urgency(status: &Status) -> (StatusCode, u8) {
+    match status {
+        Status::Settled(_) => (StatusCode::OK, 0),
+        Status::Offered(_) => (StatusCode::OK, 1),
+        Status::Rejected(..) => (StatusCode::OK, 2),
+        Status::Refused(..) => (StatusCode::OK, 3),
+        Status::Withheld(..) => (StatusCode::CONFLICT, 0),
+        // Sending these again would not help.
+        Status::Unknown(Error::TooOld) => (StatusCode::CONFLICT, 1),
+        Status::Unknown(Error::Unknown(it)) if it.obstacle == Obstacle::StrayAnswer => {
+            (StatusCode::CONFLICT, 1)
+        }
+        Status::Unknown(_) => (StatusCode::SERVICE_UNAVAILABLE, 0),
+    }
+}
+
+fn json_statuses(file: &PaymentFile, statuses: &[Status]) -> Vec<Value> {
+    file.items
+        .iter()
+        .zip(statuses)
+        .map(|(item, status)| write::json_status(item.id, status))
+        .collect()
+}
+
+fn json_line(value: &Value) -> Vec<u8> {
+    let mut line = serde_json::to_vec(value).expect("its keys are texts");
+    line.push(b'\n');
+    line
+}
+
+fn unsent(error: SendError) -> Problem {
+    match error {
+        SendError::File(why) => Problem(StatusCode::UNPROCESSABLE_ENTITY, why.to_string()),
+        SendError::Client(error) => Problem::unavailable(error),
+    }
+}
+
+fn without_line(error: SendError) -> SendError {
+    match error {
+        SendError::File(FileError::At(_, why)) => FileError::Whole(why).into(),
+        other => other,
+    }
+}
+
+/// The body, and its share of the `room`.
+async fn receive(
+    body: &mut Incoming,
+    room: &Arc<Semaphore>,
+) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
+    let reserve = |more: usize, total: usize| {
+        if total > BODY_BYTES_MAX {
+            let why = format!(
+                "a message may have {} MiB: split it, or use `kestrel file send`",
+                BODY_BYTES_MAX >> 20
+            );
+            return Err(Problem(StatusCode::PAYLOAD_TOO_LARGE, why));
+        }
+        let busy = |_| {
+            Problem::unavailable(
+                "too many messages are under way, or the connector is stopping. Send the same again",
+            )
+        };
+        room.clone().try_acquire_many_owned(more as u32).map_err(busy)
+    };
+    let stated = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    let (mut share, mut bytes) = (reserve(stated, stated)?, Vec::with_capacity(stated));
+    while let Some(frame) = body.frame().await {
+        let Ok(data) = frame.map_err(Problem::invalid)?.into_data() else { continue };
+        let total = bytes.len() + data.len();
+        if total > share.num_permits() {
+            share.merge(reserve(total - share.num_permits(), total)?);
+        }
+        bytes.extend_from_slice(&data);
+    }
+    Ok((bytes, share))
+}
