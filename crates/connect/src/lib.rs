@@ -65,6 +65,8 @@ struct Connector {
     /// One permit for each byte of the messages that may be under way.
     room: Arc<Semaphore>,
     readers: Arc<Semaphore>,
+    /// They write the readers' long pages.
+    writers: rayon::ThreadPool,
     statements: Arc<Semaphore>,
     /// The client's runtime, for the threads that have none.
     runtime: Handle,
@@ -80,6 +82,8 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let Settings { client, deadline, directory, token, workers, connections_max } = settings;
+    let writers =
+        rayon::ThreadPoolBuilder::new().num_threads(workers.get()).thread_name(|_| "writer".into());
     let connector = Arc::new(Connector {
         express: Express::new(client.clone()),
         banks: Banks::new(client.clone(), directory),
@@ -88,6 +92,7 @@ pub async fn serve(
         token: blake3::hash(token.as_bytes()),
         room: Arc::new(Semaphore::new(send::ROOM_BYTES as usize)),
         readers: Arc::new(Semaphore::new(stream::READERS_MAX)),
+        writers: writers.build().map_err(io::Error::other)?,
         statements: Arc::new(Semaphore::new(1)),
         runtime: Handle::current(),
         contact: Mutex::new((None, "the ledger has not answered yet".into())),

@@ -25,6 +25,7 @@ use kestrel_files::{
     write::{Inbox, Message},
 };
 use kestrel_types::{Height, Place};
+use rayon::{iter::ParallelIterator, slice::ParallelSlice};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -34,6 +35,8 @@ use crate::{
 };
 
 pub(crate) const READERS_MAX: usize = 8;
+/// A page is written in parts of so many messages, which take about a millisecond, on several threads.
+const PART_MESSAGES: usize = 32;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
 /// Where a reader goes on: `HEIGHT:INDEX`, as the command line writes it.
@@ -180,7 +183,7 @@ impl Reader<'_> {
         };
         let messages = self.inbox.messages(page).await?;
         self.page = None;
-        let (next, mut out) = (self.feed.cursor(), Vec::with_capacity(messages.len() * 1536 + 64));
+        let (next, mut events) = (self.feed.cursor(), Vec::with_capacity(messages.len()));
         for shared in messages.chunk_by(|one, other| one.place() == other.place()) {
             let (place, time) = (shared[0].place(), shared[0].time().0);
             let is_first = self.start.cursor.place() == place;
@@ -193,30 +196,43 @@ impl Reader<'_> {
                     },
                     false => Position { cursor: next.at(place), read: Some((count, time)) },
                 };
-                self.write(&mut out, message, after, &directory).expect("it writes to memory");
-                self.connector.metrics.messages_read.inc();
+                events.push((message, after));
             }
         }
+        let (format, writers) = (self.format, &self.connector.writers);
+        let write_all = |part: &[(&Message, Position)]| {
+            let mut out = Vec::with_capacity(part.len() * 2048 + 64);
+            for (message, after) in part {
+                write(&mut out, message, *after, format, &directory).expect("it writes to memory");
+            }
+            out
+        };
+        let mut out = match events.len() {
+            0..=PART_MESSAGES => write_all(&events),
+            _ => writers
+                .install(|| events.par_chunks(PART_MESSAGES).map(write_all).collect::<Vec<_>>())
+                .concat(),
+        };
+        self.connector.metrics.messages_read.inc_by(events.len() as u64);
         let is_unmoved = next.place() == self.start.cursor.place();
         let after = Position { cursor: next, read: self.start.read.filter(|_| is_unmoved) };
         out.extend_from_slice(format!("id: {after}\n\n").as_bytes());
         Ok(out)
     }
+}
 
-    fn write(
-        &self,
-        out: &mut Vec<u8>,
-        message: &Message,
-        after: Position,
-        directory: &Directory,
-    ) -> io::Result<()> {
-        let [direction, kind] = message.kind();
-        write!(out, "event: {direction}.{kind}\ndata: ")?;
-        // What ISO 20022 cannot express must neither be lost nor hold up all that follows.
-        if self.format == Format::Json || message.write_iso(out, directory).is_err() {
-            message.write_json(out, directory);
-        }
-        // The cursor comes last, so a reader that has it has the whole message.
-        write!(out, "\nid: {after}\n\n")
+fn write(
+    out: &mut Vec<u8>,
+    message: &Message,
+    after: Position,
+    format: Format,
+    directory: &Directory,
+) -> io::Result<()> {
+    let [direction, kind] = message.kind();
+    write!(out, "event: {direction}.{kind}\ndata: ")?;
+    // What ISO 20022 cannot express must neither be lost nor hold up all that follows.
+    if format == Format::Json || message.write_iso(out, directory).is_err() {
+        message.write_json(out, directory);
     }
+    write!(out, "\nid: {after}\n\n")
 }

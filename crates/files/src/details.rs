@@ -3,6 +3,8 @@
 //! **The bytes must never change** for a given message, or its retry by a later release would be a conflict. So they
 //! follow from its elements alone, and from no schema.
 
+use kestrel_types::Details;
+use serde::Deserialize;
 use serde_json::{Map, Value};
 
 /// The elements within one, by their names.
@@ -26,6 +28,28 @@ pub(crate) fn encode(mut elements: Elements) -> Vec<u8> {
 pub(crate) fn decode(details: &[u8]) -> Option<Elements> {
     let mut elements: Elements = serde_json::from_slice(details).ok()?;
     (elements.remove(MARK)? == VERSION).then_some(elements)
+}
+
+/// The elements that name a transaction. They are read in a fraction of the time that all take.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct Ids {
+    #[serde(rename = "$iso20022")]
+    version: u64,
+    #[serde(rename = "MsgId")]
+    pub(crate) message: Value,
+    #[serde(rename = "PmtId")]
+    pub(crate) payment: Value,
+    #[serde(rename = "RtrId")]
+    pub(crate) of_return: Value,
+}
+
+impl Ids {
+    /// None of them, unless the details have this form.
+    pub(crate) fn of(details: Option<&Details>) -> Self {
+        let ids = details.and_then(|it| serde_json::from_slice::<Self>(it).ok());
+        ids.filter(|it| it.version == VERSION).unwrap_or_default()
+    }
 }
 
 /// Whether two payments' details are of one transaction, perhaps in two messages.

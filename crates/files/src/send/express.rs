@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::{Header, Height, ReadToken, RulesVersion, TimelineId};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use super::{
     Common, Run, SendError, Sent, Status, age, check_paying_accounts, claim::Content,
@@ -28,9 +28,20 @@ pub struct Express {
     client: Client,
     common: Common,
     facts: Mutex<Option<Facts>>,
-    /// Held while the facts or the date are read, so that many messages share one read.
+    /// Held while the facts are first read, so that many messages share that.
     reading: tokio::sync::Mutex<()>,
+    /// Likewise, whether the date is being read.
+    dating: watch::Sender<bool>,
     full_runs: Semaphore,
+}
+
+/// The turn to read the date, which passes on when it is dropped.
+struct Turn<'a>(&'a watch::Sender<bool>);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.send_replace(false);
+    }
 }
 
 /// What the ledger has said of itself.
@@ -50,9 +61,9 @@ struct Facts {
 impl Express {
     /// It reads nothing until it is used.
     pub fn new(client: Client) -> Self {
-        let (facts, reading) = Default::default();
+        let (facts, reading, dating) = Default::default();
         let full_runs = Semaphore::new(FULL_RUNS_MAX);
-        Self { client, common: Common::new(true), facts, reading, full_runs }
+        Self { client, common: Common::new(true), facts, reading, dating, full_runs }
     }
 
     /// The offers that it need not look up to check an answer. An [`Inbox`](crate::write::Inbox) adds them.
@@ -123,14 +134,20 @@ impl Express {
             Duration::try_from(date.duration_since(known)).ok().filter(|it| !it.is_zero())
         };
         while lead().is_some() {
-            let reading = self.reading.lock().await;
+            // All wake together when the one that reads has done. A queue for a lock would wake them one by one.
+            let mut turn = self.dating.subscribe();
+            if !self.dating.send_if_modified(|is_taken| !std::mem::replace(is_taken, true)) {
+                _ = turn.changed().await;
+                continue;
+            }
+            let turn = Turn(&self.dating);
             for makes_block in [false, true] {
                 if lead().is_some() {
-                    let newest = Box::pin(self.newest(makes_block)).await?;
-                    self.facts.lock().iter_mut().for_each(|it| it.date = age::time(newest.time));
+                    let newest = age::time(Box::pin(self.newest(makes_block)).await?.time);
+                    self.facts.lock().iter_mut().for_each(|it| it.date = it.date.max(newest));
                 }
             }
-            drop(reading);
+            drop(turn);
             match lead() {
                 Some(lead) if lead > LEAD_MAX => return Ok(false),
                 Some(lead) => tokio::time::sleep(lead).await,

@@ -39,6 +39,9 @@ impl Run<'_> {
         ids: Vec<(usize, PaymentId)>,
         is_exact: bool,
     ) -> Result<HashMap<usize, Recorded>, Error> {
+        if ids.is_empty() {
+            return Ok(HashMap::new());
+        }
         let step = if ids.len() > SEARCHED_MAX { ids.len().div_ceil(SAMPLED_MAX) } else { 1 };
         let sample: HashMap<_, _> = ids.iter().step_by(step).copied().collect();
         let rest = ids.iter().filter(|(at, _)| !sample.contains_key(at));

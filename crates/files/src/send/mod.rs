@@ -180,7 +180,7 @@ impl Run<'_> {
         }
         let shortfall = match takes_details {
             false => Some(Shortfall::OldRules),
-            true if repeats > 0 && self.lacks_details(&statuses).await == Ok(true) => {
+            true if repeats > 0 && Box::pin(self.lacks_details(&statuses)).await == Ok(true) => {
                 Some(Shortfall::EarlierRun)
             }
             true => None,
@@ -206,7 +206,7 @@ impl Run<'_> {
     /// Sends the rows that have their claims. Once it has sent any, it returns no error.
     async fn pay(&mut self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
         let (items, progress) = (&self.file.items, self.progress);
-        let mut statuses = self.withhold(bindings).await?;
+        let mut statuses = Box::pin(self.withhold(bindings)).await?;
         let rows = Vec::from_iter((0..items.len()).filter(|at| bindings[*at].is_ok()));
         let operations = Vec::from_iter(rows.iter().map(|at| match self.is_late(*at) {
             true => claim::of_late_offer(items[*at].id),

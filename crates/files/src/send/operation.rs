@@ -134,7 +134,7 @@ async fn payer_of_offer(
     let offer = match (run.common.read(Box::pin(find_offer(run.client, id, named))).await, named) {
         // The ledger refuses this answer alone, unless the offer has outlived the retained history.
         (Err(Error::NotFound(_) | Error::TooOld), Some(payer)) => {
-            if let Some(open) = offers.clone().await?.get(&(payer, id)) {
+            if let Some(open) = Box::pin(offers.clone()).await?.get(&(payer, id)) {
                 original.check_amount(open.amount, open.currency)?;
                 original.check_reference(open.reference.text())?;
             }

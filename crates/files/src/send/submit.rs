@@ -38,7 +38,7 @@ impl Run<'_> {
         }
         let ids = operations.iter().enumerate().filter_map(|(at, it)| Some((at, it.payment_id()?)));
         // A repeat stands in for a search that fails.
-        let mut found = self.find_many(ids.collect(), false).await.unwrap_or_default();
+        let mut found = Box::pin(self.find_many(ids.collect(), false)).await.unwrap_or_default();
         found.retain(|at, it| {
             let is_same = it.operation == operations[*at]
                 || it.operation == operations[*at].clone().with_details(None);
@@ -83,7 +83,7 @@ impl Run<'_> {
             drop(sent);
             let (too_old, failures): (Vec<_>, Vec<_>) =
                 failures.into_iter().partition(|(_, error)| *error == Error::TooOld);
-            if !too_old.is_empty() && !self.follow_floor().await {
+            if !too_old.is_empty() && !Box::pin(self.follow_floor()).await {
                 too_old.into_iter().for_each(|(at, error)| answers[at] = Some(Err(error)));
             }
             match failures.first() {
@@ -95,7 +95,7 @@ impl Run<'_> {
                 }
                 Some((_, Error::Unknown(delay)))
                     if delay.obstacle == Obstacle::Overloaded
-                        && answered_at.elapsed() < self.time_in_debt().await => {}
+                        && answered_at.elapsed() < Box::pin(self.time_in_debt()).await => {}
                 Some((_, error)) => {
                     let or_failure = |it: Option<_>| it.unwrap_or_else(|| Err(error.clone()));
                     return answers.into_iter().map(or_failure).collect();

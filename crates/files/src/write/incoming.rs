@@ -255,21 +255,26 @@ pub(super) fn message_name(place: Place, part: impl Display, time: Timestamp) ->
 }
 
 /// The `TxId` and the UETR. An answer or a return that repeats them must lead to the payment `id`, and to no other.
-pub(super) fn name(
+fn name(
     draft: &mut Draft<'_>,
     [transaction, unique]: [&[&str]; 2],
     id: Option<PaymentId>,
 ) -> [Value; 2] {
     let unique = draft.overrule(unique, id.and_then(uetr).into());
-    let leads_to_it = |it: &Value| {
-        it.as_str().and_then(identifier).is_some_and(|it| ids::of_transaction(&it) == id)
-    };
     let stated = draft.take(transaction);
-    match id {
-        Some(id) if unique.is_null() && !leads_to_it(&stated) => {
+    match id.and_then(|id| transaction_id_instead(&stated, id)) {
+        Some(instead) => {
             draft.note_loss(!stated.is_null() && stated != UNKNOWN);
-            [unhyphenated(id).into(), unique]
+            [instead.into(), unique]
         }
-        _ => [stated, unique],
+        None => [stated, unique],
     }
+}
+
+/// The `TxId` that leads to the payment `id`, if that is no UETR and the `stated` one does not.
+pub(super) fn transaction_id_instead(stated: &Value, id: PaymentId) -> Option<String> {
+    let leads_to_it = || {
+        stated.as_str().and_then(identifier).is_some_and(|it| ids::of_transaction(&it) == Some(id))
+    };
+    (uetr(id).is_none() && !leads_to_it()).then(|| unhyphenated(id))
 }

@@ -11,7 +11,7 @@ use super::{
     report,
     xml::{Layout, Xml, identifier, time},
 };
-use crate::{Names, Status, offers::Labels};
+use crate::{Names, Status, details::Ids, offers::Labels};
 
 /// The end of an offer from or to the member, or the decision on its own transfer or return.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,26 +36,26 @@ pub(super) struct Outcome {
 impl Labels {
     /// Those in a payment's details. An answer that repeats them leads to the payment `id`, and to no other.
     pub(super) fn of(id: PaymentId, details: Option<&Details>, reference: Option<&str>) -> Self {
-        let mut draft = Draft::of(details);
-        let text = |value: Value| value.as_str().and_then(identifier);
-        let [transaction, _] =
-            incoming::name(&mut draft, [&["PmtId", "TxId"], &["PmtId", "UETR"]], Some(id));
-        let end_to_end = text(draft.take(&["PmtId", "EndToEndId"]));
+        let Ids { message, payment, .. } = Ids::of(details);
+        let stated = text(&payment["TxId"]);
         let names = Names {
-            instruction: text(draft.take(&["PmtId", "InstrId"])),
-            end_to_end: end_to_end.or_else(|| identifier(reference?)),
-            transaction: text(transaction),
+            instruction: text(&payment["InstrId"]),
+            end_to_end: text(&payment["EndToEndId"]).or_else(|| identifier(reference?)),
+            transaction: incoming::transaction_id_instead(&payment["TxId"], id).or(stated),
         };
-        Self { message_id: text(draft.take(&["MsgId"])), names }
+        Self { message_id: text(&message), names }
     }
 
     /// Those of a return, whose `RtrId` stands as its `TxId`.
     pub(super) fn of_return(details: Option<&Details>) -> Self {
-        let mut draft = Draft::of(details);
-        let mut text = |name| draft.take(&[name]).as_str().and_then(identifier);
-        let names = Names { transaction: text("RtrId"), ..Names::default() };
-        Self { message_id: text("MsgId"), names }
+        let Ids { message, of_return, .. } = Ids::of(details);
+        let names = Names { transaction: text(&of_return), ..Names::default() };
+        Self { message_id: text(&message), names }
     }
+}
+
+fn text(element: &Value) -> Option<String> {
+    identifier(element.as_str()?)
 }
 
 impl Outcome {

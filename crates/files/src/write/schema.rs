@@ -1,11 +1,12 @@
 //! Fits elements to their schema. A payer can put anything into its details, and its payee's message must still be valid.
 
-use std::{collections::HashMap, sync::LazyLock};
+use std::sync::LazyLock;
 
+use foldhash::HashMap;
 use jiff::civil::{Date, Time};
 use serde_json::{Value, json};
 
-use super::xml::printable;
+use super::xml::{is_printable_ascii, printable};
 use crate::details::Elements;
 
 /// One element of a sequence or a choice.
@@ -73,8 +74,8 @@ impl Fitter {
             }
             (None, Value::Object(it)) if kind == "Amount" => amount(&it),
             (None, Value::String(it)) => {
-                let text = printable(&it);
-                self.has_lost |= text != it;
+                let is_plain = is_printable_ascii(&it);
+                let text = if is_plain { it } else { self.escaped(&it) };
                 is_valid(kind, &text).then(|| text.into())
             }
             (_, Value::Null) => return None,
@@ -84,30 +85,39 @@ impl Fitter {
         fitted
     }
 
-    fn fit_all(&mut self, fields: &[Field], mut given: Elements, max: usize) -> Option<Value> {
-        let mut fitted = Elements::new();
+    fn escaped(&mut self, text: &str) -> String {
+        let escaped = printable(text);
+        self.has_lost |= escaped != text;
+        escaped
+    }
+
+    fn fit_all(&mut self, fields: &[Field], given: Elements, max: usize) -> Option<Value> {
+        // Few of the fields are given, so comparing names costs less than hashing each.
+        let mut given = Vec::from_iter(given);
+        let mut fitted = Elements::with_capacity(given.len());
         for field in fields {
             if fitted.len() == max {
                 break;
             }
-            let value = given.remove(field.name).or_else(|| given.remove(field.former_name?));
-            let values = match value {
-                Some(Value::Array(values)) => values,
-                value => Vec::from_iter(value),
-            };
-            let mut kept =
-                Vec::from_iter(values.into_iter().filter_map(|it| self.fit(field.kind, it)));
-            self.has_lost |= kept.len() > field.count_max;
-            kept.truncate(field.count_max);
-            match kept.len() {
-                0 if field.is_required => return None,
-                0 => {}
-                1 => _ = fitted.insert(field.name.into(), kept.remove(0)),
-                _ => _ = fitted.insert(field.name.into(), kept.into()),
+            let find = |name| given.iter().position(|(it, _)| it == name);
+            let at = find(field.name).or_else(|| find(field.former_name?));
+            let kept = at.and_then(|at| self.fit_field(field, given.swap_remove(at).1));
+            match kept {
+                Some(kept) => _ = fitted.insert(field.name.into(), kept),
+                None if field.is_required => return None,
+                None => {}
             }
         }
-        self.has_lost |= given.values().any(|it| !it.is_null());
+        self.has_lost |= given.iter().any(|(_, it)| !it.is_null());
         (!fitted.is_empty()).then(|| fitted.into())
+    }
+
+    fn fit_field(&mut self, field: &Field, value: Value) -> Option<Value> {
+        let Value::Array(values) = value else { return self.fit(field.kind, value) };
+        let mut kept = Vec::from_iter(values.into_iter().filter_map(|it| self.fit(field.kind, it)));
+        self.has_lost |= kept.len() > field.count_max;
+        kept.truncate(field.count_max);
+        if kept.len() > 1 { Some(kept.into()) } else { kept.pop() }
     }
 }
 

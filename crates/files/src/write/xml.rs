@@ -102,7 +102,8 @@ impl<W: Write> Xml<W> {
         let attributes =
             members.filter_map(|(name, it)| Some((name.strip_prefix('@')?, it.as_str()?)));
         self.0.write_event(Event::Start(BytesStart::new(name).with_attributes(attributes)))?;
-        match value.as_str().or(value["#text"].as_str()) {
+        let text = || value.as_object()?.iter().find(|(name, _)| *name == "#text")?.1.as_str();
+        match value.as_str().or_else(text) {
             Some(text) => self.text(&[], text)?,
             None => self.elements(value)?,
         }
@@ -129,7 +130,14 @@ impl<W: Write> Xml<W> {
 
 /// A member's text with `\uXXXX` for each character that XML cannot hold, or that would command a terminal.
 pub(super) fn printable(text: &str) -> String {
+    if is_printable_ascii(text) {
+        return text.into();
+    }
     escape_controls(text).replace('\u{fffe}', r"\ufffe").replace('\u{ffff}', r"\uffff")
+}
+
+pub(super) fn is_printable_ascii(text: &str) -> bool {
+    text.bytes().all(|it| matches!(it, b' '..=b'~'))
 }
 
 /// A member's text as an identifier, unless it is too long. Part of one would name something else.
