@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """A block decays on the only replica. The command of 0.2.0 has paid undated CSV in a later block, which is intact.
 A spreadsheet then rewrites the row's reference, and this build sends the file under the same name.
 

@@ -21,7 +21,8 @@ from banks import (
     pacs_008,
     payment,
 )
-from cluster import FUNDS, dev
+from cluster import FUNDS, PATIENCE_S, dev
+from kestrel import Client, InCurrency, Profile, Transfer, payment_id_of
 
 
 def send_file(home: Path, message: str, options: str = "", code: int = 0) -> str:
@@ -203,3 +204,20 @@ def test_health_and_metrics_follow_the_ledger(tmp_path: Path) -> None:
         assert payer.process.wait(120) == 0
     finally:
         payer.kill()
+
+
+def test_a_copy_of_an_unclaimed_payment_is_not_paid_after_a_restart(home: Path, payer: Connector) -> None:
+    """A program pays as the command of release 0.2.0 did, and then the connector's record of a clear span follows."""
+    dated = f"</IntrBkSttlmAmt><IntrBkSttlmDt>{(datetime.now(UTC) - timedelta(days=1)).date()}</IntrBkSttlmDt>"
+    profile, key = Profile.load(home / "kestrel-dev/cluster.toml"), (home / "kestrel-dev/keys/member-1.key").read_text()
+    with Client(profile, key, PATIENCE_S) as program:
+        paid = program.pay(uuid.uuid4(), InCurrency("EUR", Transfer(101, 201, 12_500, "LEASE")))
+        for _ in range(300):
+            last = program.pay(uuid.uuid4(), Transfer(101, 301, 1))
+        start, end = paid.place.height + 1, last.place.height
+        program.pay(payment_id_of(f"clear\0{start}\0{end}"), Transfer(0, 0, 0, f"clear {start} {end}"))
+    payer.kill()
+    payer.start()
+    for reference, status in ("LEASE", "conflict"), ("RENT", "settled"):
+        assert payer.send(pacs_008(EndToEndId=reference).replace("</IntrBkSttlmAmt>", dated), "settle").status == status
+    assert balance(home, 201) == FUNDS + 2 * 12_500

@@ -101,6 +101,7 @@ pub async fn serve(
     tokio::select! {
         failed = listen::accept(listener, &connector, workers, connections_max) => return failed,
         () = connector.keep_in_touch() => {}
+        () = connector.express.watch(|error| tracing::warn!("cannot follow the feed: {error}")) => {}
         () = stop => {}
     }
     // This also turns new messages away.

@@ -18,7 +18,7 @@ use crate::{
     directory::{self, Resolved},
     file::Origin,
     ids,
-    write::{identifier, uetr},
+    write::{identifier, uetr, unhyphenated},
 };
 
 /// An instruction counts as made this long before its time. The ledger's date has then usually passed it already, even
@@ -222,7 +222,9 @@ impl Answer {
 
 impl Return {
     fn read(self) -> Result<(Item, Option<Timestamp>)> {
-        payment_id("id", &self.id)?;
+        // Every spelling of a UUID is one id. This one fits a `RtrId`.
+        let own = payment_id("id", &self.id)?;
+        let name = self.id.parse::<PaymentId>().map_or(self.id, |_| unhyphenated(own));
         let payment_id = payment_id("payment", &self.payment)?;
         let of = ReturnOf { payment_id, reason: reason(self.reason.as_deref())? };
         let (amount, currency) = money(&self.amount, &self.currency)?;
@@ -230,14 +232,14 @@ impl Return {
             return Err("the amount is zero".into());
         }
         let (payer, original) = (Some(member(&self.payer)?), Original::default());
-        let names = Names { transaction: identifier(&self.id), ..Names::default() };
+        let names = Names { transaction: Some(name.clone()), ..Names::default() };
         let details = encode(json!({
             "RtrId": names.transaction,
             "OrgnlTxId": Some(&self.payment).filter(|it| it.parse::<PaymentId>().is_err()),
             "RtrRsnInf": { "AddtlInf": lines(self.text.as_deref(), 105) },
         }));
         let action = Action::Return { payer, of, amount, currency, original };
-        let item = item(ids::of_return(payment_id, &self.id), names, action);
+        let item = item(ids::of_return(payment_id, &name), names, action);
         Ok((Item { details, ..item }, Some(time(&self.instructed)?)))
     }
 }

@@ -4,8 +4,10 @@
 //! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
+use std::ops::Range;
+
 use kestrel_client::Error;
-use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
+use kestrel_types::{AccountId, Amount, Height, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
 use crate::{Action, Item, PaymentFile, ids::IdSource};
@@ -130,6 +132,21 @@ pub(super) fn of_late_offer(id: PaymentId) -> Operation {
 
 pub(super) fn is_of_late_offer(operation: &Operation) -> bool {
     *operation.inner() == nothing(LATE_OFFER.into())
+}
+
+/// The claim that the member has made no unclaimed payment in these blocks, and its id.
+pub(super) fn of_clear_span(Range { start, end }: Range<Height>) -> (PaymentId, Operation) {
+    (
+        PaymentId::from_name(&format!("clear\0{start}\0{end}")),
+        nothing(format!("clear {start} {end}")),
+    )
+}
+
+/// The blocks that such a claim is about.
+pub(super) fn clear_span(claim: &Operation) -> Option<Range<Height>> {
+    let ["clear", start, end] = words(claim)? else { return None };
+    let span = Height(start.parse().ok()?)..Height(end.parse().ok()?);
+    (claim.payment_id() == Some(of_clear_span(span.clone()).0)).then_some(span)
 }
 
 /// The claim that the member names each CSV file from now on. Its first place shows when the member upgraded.

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, watch};
 
 use super::{
     Common, Run, SendError, Sent, Status, age, check_paying_accounts, claim::Content,
-    history::SEARCHED_MAX, send_with,
+    history::SEARCHED_MAX, send_with, watch::Watch,
 };
 use crate::{Action, KnownOffers, PaymentFile};
 
@@ -32,6 +32,7 @@ pub struct Express {
     reading: tokio::sync::Mutex<()>,
     /// Likewise, whether the date is being read.
     dating: watch::Sender<bool>,
+    watch: Watch,
     full_runs: Semaphore,
 }
 
@@ -54,16 +55,16 @@ struct Facts {
     /// The `since` of whatever was made after `retained_from`.
     since: ReadToken,
     retained_from: Timestamp,
-    /// The date of the last retained block from before rules 4. What is older may have been sent with no claim.
+    /// The date of the last retained block from before rules 4. What is older is judged by its date.
     claimed_from: Timestamp,
 }
 
 impl Express {
-    /// It reads nothing until it is used.
+    /// It sends no message unless [`watch`](Self::watch) runs.
     pub fn new(client: Client) -> Self {
-        let (facts, reading, dating) = Default::default();
+        let (facts, reading, dating, watch) = Default::default();
         let full_runs = Semaphore::new(FULL_RUNS_MAX);
-        Self { client, common: Common::new(true), facts, reading, dating, full_runs }
+        Self { client, common: Common::new(true), facts, reading, dating, watch, full_runs }
     }
 
     /// The offers that it need not look up to check an answer. An [`Inbox`](crate::write::Inbox) adds them.
@@ -84,7 +85,7 @@ impl Express {
         Box::pin(send_with(&self.client, &self.common, file, &|_, _| {})).await
     }
 
-    /// `None` if the message's name is taken, and no row has been sent.
+    /// `None` if the message's name is taken or an earlier release may have paid it, and no row has been sent.
     async fn send_by(&self, facts: Facts, file: &PaymentFile) -> Result<Option<Sent>, SendError> {
         let (client, common, start) = (&self.client, &self.common, self.client.token());
         check_paying_accounts(client, common, &file.items).await?;
@@ -105,6 +106,9 @@ impl Express {
         if is_answer(file) {
             return Ok(Some(run.pay(&bindings).await?));
         } else if !file.is_json() {
+            if !self.watch.clears(run).await? {
+                return Ok(None);
+            }
             let name = Content::of(&file.items).claim(&run.name(), 0, false);
             // A few rows' claims share the name's trip. If that is taken, they bar only other contents for their ids.
             if file.items.len() > SEARCHED_MAX && run.try_claim(name.clone()).await?.is_none() {
@@ -174,6 +178,11 @@ impl Express {
             Some(facts) => Ok(facts),
             None => Box::pin(self.read_facts()).await,
         }
+    }
+
+    /// Follows what earlier releases have paid for the member, and never ends. Each failure goes to `report`.
+    pub async fn watch(&self, report: impl Fn(&Error)) {
+        self.watch.keep(&self.client, report).await;
     }
 
     /// Reads the ledger's rules, date and floor again. Call it every few seconds.

@@ -14,6 +14,7 @@ mod recorded;
 mod status;
 mod submit;
 mod unclaimed;
+mod watch;
 
 use std::{collections::HashSet, sync::Arc};
 

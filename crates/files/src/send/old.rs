@@ -65,7 +65,7 @@ impl Run<'_> {
     }
 
     /// The first claim of each kind of row that release 0.3.0 would have sampled from this message.
-    fn sampled_claims(&self) -> Vec<(usize, PaymentId)> {
+    pub(super) fn sampled_claims(&self) -> Vec<(usize, PaymentId)> {
         let (mut least, mut counts) = (BTreeSet::new(), HashMap::<_, usize>::new());
         for item in &self.file.items {
             let Some(likeness) = claim::likeness(self.file, item) else { continue };

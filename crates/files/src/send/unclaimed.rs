@@ -16,6 +16,7 @@ use kestrel_client::{Error, FeedEntry, Freshness, PaymentSearch};
 use kestrel_types::{
     AccountId, Amount, Height, Operation, Outcome, PaymentId, Place, TEXT_BYTES_MAX, Transfer,
 };
+use tokio::time::timeout;
 
 use super::{READS_MAX, Run, age, history::SEARCHED_MAX};
 use crate::{
@@ -33,6 +34,8 @@ const SPAN_PAGES_MAX: usize = 4;
 /// Without a bound, each file of a busy member would read its whole day or its whole history.
 const FURTHER: Duration = Duration::from_millis(500);
 const FURTHER_PAGES_MIN: usize = 16;
+/// The most pages that are read above a lost block.
+const GAP_PAGES_MAX: usize = 4 * FURTHER_PAGES_MIN;
 /// An id is made again with so many of the file's names for one account, and as many for one amount.
 const NAMES_MAX: usize = 32;
 
@@ -49,7 +52,7 @@ pub(super) enum Link {
 
 /// What a row keeps when it gets another id.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Gist<'a> {
+pub(super) enum Gist<'a> {
     Amount(Amount),
     Payee(Amount, AccountId),
     Reference(Amount, &'a str),
@@ -199,8 +202,11 @@ impl Run<'_> {
                 let Some((entries, next)) =
                     Box::pin(self.client.sent_under(0, cursor, end.previous())).await?
                 else {
-                    // Waiting for the lost block has used up the time for reading further.
-                    return Ok(further.is_none().then_some(Link::Unreadable));
+                    return match further {
+                        None => Ok(Some(Link::Unreadable)),
+                        // Waiting for the lost block has used up the time for reading any older ones.
+                        Some(_) => self.search_above_gap(sought, cursor, end).await,
+                    };
                 };
                 cursor = next;
                 if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
@@ -217,6 +223,32 @@ impl Run<'_> {
                 further.get_or_insert((Instant::now(), 0)).1 += pages;
             }
             (end, span) = (start, if pages > 1 && is_older { span } else { 4 * span });
+        }
+        Ok(None)
+    }
+
+    /// Reads the blocks from the last one that is lost up to `end`. One is lost at or above `gap`, and they are found by
+    /// bisection.
+    async fn search_above_gap(
+        &self,
+        sought: &Sought<'_>,
+        mut gap: Cursor,
+        mut end: Height,
+    ) -> Result<Option<Link>, Error> {
+        let mut pages = 0;
+        while gap.height.next() < end {
+            let start = Height(gap.height.0.midpoint(end.0));
+            let mut cursor = gap.at(Place { height: start, index: 0 });
+            while cursor.height < end && pages < GAP_PAGES_MAX {
+                let page =
+                    timeout(FURTHER, Box::pin(self.client.sent_under(0, cursor, end.previous())));
+                let Some((entries, next)) = page.await.unwrap_or(Ok(None))? else { break };
+                if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
+                    return Ok(Some(link));
+                }
+                (cursor, pages) = (next, pages + 1);
+            }
+            if cursor.height < end { gap = cursor } else { end = start }
         }
         Ok(None)
     }
@@ -269,7 +301,7 @@ impl Run<'_> {
     }
 }
 
-fn gist(operation: &Operation) -> Option<Gist<'_>> {
+pub(super) fn gist(operation: &Operation) -> Option<Gist<'_>> {
     let Transfer { to, amount, reference, .. } = operation.transfers().first()?;
     Some(match (operation.as_return(), reference) {
         (Some(returned), _) => Gist::Return(*amount, returned.of.payment_id),

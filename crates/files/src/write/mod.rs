@@ -15,4 +15,4 @@ pub use incoming::Incoming;
 pub use json::json_status;
 pub use report::{csv_report, pacs_002};
 pub use statement::{AccountDay, camt_053, camt_054};
-pub(crate) use xml::{identifier, uetr};
+pub(crate) use xml::{identifier, uetr, unhyphenated};

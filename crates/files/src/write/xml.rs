@@ -155,6 +155,6 @@ pub(crate) fn uetr(id: PaymentId) -> Option<String> {
 }
 
 /// The id without its hyphens, which fits the field of a reference.
-pub(super) fn unhyphenated(id: PaymentId) -> String {
+pub(crate) fn unhyphenated(id: PaymentId) -> String {
     id.to_string().replace('-', "")
 }

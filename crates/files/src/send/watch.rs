@@ -1,0 +1,273 @@
+//! Follows the member's [unclaimed](super::unclaimed) payments, so that a message need not search for them.
+//!
+//! It keeps a mark for each, and for each claim of release 0.3.0. A message that has none of those marks cannot be linked
+//! to them. It reads forwards as the ledger grows, and backwards to the floor. So that a restart need not read all
+//! again, it now and then records a span that has nothing to mark, in a claim which that very reading meets.
+
+use std::{
+    hash::{BuildHasher, Hash, RandomState},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use foldhash::HashSet;
+use jiff::Timestamp;
+use kestrel_api::Cursor;
+use kestrel_client::{Client, Error, FeedEntry};
+use kestrel_types::{Height, PaymentId, TimelineId};
+use parking_lot::RwLock;
+use tokio::{sync::watch, time::sleep};
+
+use super::{
+    Run, age, claim,
+    unclaimed::{Gist, gist},
+};
+use crate::{Action, ids};
+
+/// How often it reads what is new.
+const INTERVAL: Duration = Duration::from_millis(250);
+/// What it has read counts for nothing if it has read no news for this long.
+const AGE_MAX: Duration = Duration::from_secs(10);
+/// Messages wait for it to reach the floor, for at most this long after a start.
+const START_MAX: Duration = Duration::from_secs(3);
+/// So many take 70 MB.
+const MARKS_MAX: usize = 1 << 22;
+/// It records a clear span once it has read so many pages, which a restart reads again in about a second.
+const PAGES_PER_RECORD: usize = 1024;
+/// It reads backwards in spans that begin with so many blocks, and grow while they take only a few pages.
+const FIRST_SPAN_BLOCKS: u64 = 256;
+const FEW_PAGES: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Watch {
+    seen: RwLock<Option<Seen>>,
+    has_started: watch::Sender<bool>,
+    hasher: RandomState,
+}
+
+struct Seen {
+    timeline: TimelineId,
+    marks: HashSet<u64>,
+    /// The marks are those of all later blocks. `None` if they are of all the retained history.
+    known_from: Option<Timestamp>,
+    read_at: Instant,
+}
+
+#[derive(Hash)]
+enum Mark<'a> {
+    Id(PaymentId),
+    Gist(Gist<'a>),
+}
+
+/// One reading of a timeline's history.
+struct Reading<'a> {
+    watch: &'a Watch,
+    client: &'a Client,
+    timeline: TimelineId,
+    /// Only a cursor from a replica names its timeline.
+    origin: Cursor,
+    read: Range<Height>,
+    /// The newest block that has anything to mark.
+    last_marked: Option<Height>,
+    /// The recorded clear spans that it has met.
+    clear: Vec<Range<Height>>,
+    /// How many it has read since it last recorded a span.
+    pages: usize,
+}
+
+impl Watch {
+    /// Keeps reading, and never ends. Each failure goes to `report`.
+    pub(super) async fn keep(&self, client: &Client, report: impl Fn(&Error)) {
+        loop {
+            if let Err(error) = self.read_timeline(client).await {
+                report(&error);
+                self.has_started.send_replace(true);
+                sleep(INTERVAL).await;
+            }
+        }
+    }
+
+    /// Ends once it must begin again.
+    async fn read_timeline(&self, client: &Client) -> Result<(), Error> {
+        let origin = client.feed_from_now().await?.cursor();
+        let (timeline, now, begun) = (client.timeline(), origin.height, Instant::now());
+        let known_from = Some(age::time_of(client, Some(now.previous())).await?);
+        *self.seen.write() =
+            Some(Seen { timeline, marks: HashSet::default(), known_from, read_at: begun });
+        let (last_marked, clear, pages) = Default::default();
+        let mut reading = Reading {
+            watch: self,
+            client,
+            timeline,
+            origin,
+            read: now..now,
+            last_marked,
+            clear,
+            pages,
+        };
+        let mut span = Some(FIRST_SPAN_BLOCKS);
+        while client.timeline() == timeline && self.marks() < MARKS_MAX {
+            let step = async {
+                match span {
+                    Some(blocks) => span = reading.backwards(blocks).await?,
+                    None => sleep(INTERVAL).await,
+                }
+                if span.is_none() || begun.elapsed() > START_MAX {
+                    self.has_started.send_if_modified(|it| !std::mem::replace(it, true));
+                }
+                reading.forwards().await
+            };
+            match step.await {
+                // An outage changes nothing of what has been read.
+                Ok(true) | Err(Error::Unknown(_)) => {}
+                Ok(false) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn marks(&self) -> usize {
+        self.seen.read().as_ref().map_or(0, |it| it.marks.len())
+    }
+
+    /// Whether no unclaimed payment and no claim of release 0.3.0 can be linked to a message whose rows all have ids.
+    pub(super) async fn clears(&self, run: &Run<'_>) -> Result<bool, Error> {
+        if !*self.has_started.borrow() {
+            _ = self.has_started.subscribe().wait_for(|it| *it).await;
+        }
+        let is_whole = {
+            let seen = self.seen.read();
+            let is_fresh =
+                |it: &&Seen| it.timeline == run.timeline && it.read_at.elapsed() < AGE_MAX;
+            let Some(Seen { marks, known_from, .. }) = seen.as_ref().filter(is_fresh) else {
+                return Ok(false);
+            };
+            let is_marked = |mark: Mark<'_>| marks.contains(&self.hasher.hash_one(mark));
+            if known_from.is_some_and(|from| run.file.earliest <= Some(from))
+                || !marks.is_empty() && run.marks().into_iter().any(is_marked)
+            {
+                return Ok(false);
+            }
+            known_from.is_none()
+        };
+        // Those claims count however old they are.
+        Ok(is_whole || Box::pin(run.find_all(run.sampled_claims())).await?.is_empty())
+    }
+}
+
+impl Run<'_> {
+    /// What a payment or a claim that is linked to the message has.
+    fn marks(&self) -> Vec<Mark<'_>> {
+        let mut marks =
+            Vec::from_iter(self.sampled_claims().into_iter().map(|(_, id)| Mark::Id(id)));
+        let name = self.file.message_id.as_deref().unwrap_or_default();
+        for (item, operation) in self.file.items.iter().zip(&self.operations) {
+            marks.extend(gist(operation).map(Mark::Gist));
+            let (Action::Pay { transfer, .. }, origin) = (&item.action, &item.origin) else {
+                continue;
+            };
+            let bare =
+                origin.is_reference_structured.then_some(Gist::Payee(transfer.amount, transfer.to));
+            marks.extend(bare.map(Mark::Gist));
+            // The id that it had, if it was sent with none of its own.
+            let reference =
+                transfer.reference.as_deref().filter(|_| bare.is_none()).unwrap_or_default();
+            let made = ids::row_name(
+                name,
+                origin.payer_in_id.unwrap_or(transfer.from),
+                origin.payee_name(),
+                reference,
+            );
+            marks.push(Mark::Id(PaymentId::from_name(&made)));
+        }
+        marks
+    }
+}
+
+impl Reading<'_> {
+    /// Reads what is new. False if no replica has some of that.
+    async fn forwards(&mut self) -> Result<bool, Error> {
+        let (asked_at, end) = (Instant::now(), self.client.header(None).await?.0.height.next());
+        if !self.read_span(self.read.end..end).await? {
+            return Ok(false);
+        }
+        self.read.end = self.read.end.max(end);
+        self.watch.seen.write().iter_mut().for_each(|it| it.read_at = asked_at);
+        self.clear.retain(|it| it.start < self.read.start);
+        let clear = self.last_marked.map_or(self.read.start, Height::next)..self.read.end;
+        if self.pages >= PAGES_PER_RECORD && !clear.is_empty() {
+            let (id, record) = claim::of_clear_span(clear);
+            // It only saves time, so its answer is not needed.
+            drop(self.client.pay_in(self.timeline, self.client.checked_token(), id, record));
+            self.pages = 0;
+        }
+        Ok(true)
+    }
+
+    /// Reads so many earlier blocks, and says how many to read next, if any.
+    async fn backwards(&mut self, blocks: u64) -> Result<Option<u64>, Error> {
+        let (floor, pages) = (age::below_floor(self.client).await?.next(), self.pages);
+        let start = Height(self.read.start.0.saturating_sub(blocks)).max(floor);
+        match self.read_span(start..self.read.start).await {
+            Ok(true) => self.read.start = self.read.start.min(start),
+            Ok(false) => return Ok(None),
+            // The floor has risen.
+            Err(Error::TooOld) => return Ok(Some(blocks)),
+            Err(error) => return Err(error),
+        }
+        let before = self.read.start;
+        while let Some(clear) =
+            self.clear.iter().find(|it| it.start < self.read.start && self.read.start <= it.end)
+        {
+            self.read.start = clear.start;
+        }
+        let known_from = match self.read.start <= floor {
+            true => None,
+            false => match age::time_of(self.client, Some(self.read.start)).await {
+                Err(Error::TooOld) => None,
+                time => Some(time?),
+            },
+        };
+        self.watch.seen.write().iter_mut().for_each(|it| it.known_from = known_from);
+        let next = match self.pages - pages {
+            _ if self.read.start < before => FIRST_SPAN_BLOCKS,
+            0..FEW_PAGES => blocks.saturating_mul(4),
+            _ => (blocks / 2).max(1),
+        };
+        Ok((known_from.is_some() && self.watch.marks() < MARKS_MAX / 2).then_some(next))
+    }
+
+    /// False if no replica has one of these blocks.
+    async fn read_span(&mut self, span: Range<Height>) -> Result<bool, Error> {
+        let mut cursor = Cursor { height: span.start, ..self.origin };
+        while cursor.height < span.end {
+            let page = self.client.sent_under(0, cursor, span.end.previous()).await?;
+            let Some((entries, next)) = page else { return Ok(false) };
+            entries.iter().for_each(|it| self.note(it));
+            (cursor, self.pages) = (next, self.pages + 1);
+        }
+        Ok(true)
+    }
+
+    fn note(&mut self, entry: &FeedEntry) {
+        let Some(request) = entry.sent.as_ref().map(|it| &it.request).filter(|it| it.seq.0 == 0)
+        else {
+            return;
+        };
+        let (operation, Some(id)) = (&request.operation, request.operation.payment_id()) else {
+            return;
+        };
+        self.clear.extend(claim::clear_span(operation));
+        let is_unclaimed = operation.stated_currency().is_some();
+        if is_unclaimed || claim::sampled_id(operation).is_some() {
+            let marks =
+                [Some(Mark::Id(id)), gist(operation).filter(|_| is_unclaimed).map(Mark::Gist)];
+            let marks = marks.into_iter().flatten().map(|it| self.watch.hasher.hash_one(it));
+            if let Some(seen) = &mut *self.watch.seen.write() {
+                seen.marks.extend(marks);
+            }
+            self.last_marked = self.last_marked.max(Some(entry.place.height));
+        }
+    }
+}
