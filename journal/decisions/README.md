@@ -25,6 +25,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [What a client may conclude](client-errors.md) | A name that a retired logbook lacks is unknown, and never unpaid. A read connects to more replicas until one can answer. |
 | [A monotonic clock that jumps ahead](clock-jumps.md) | A replica that sees a gap of over a second in its own clock stamps and reports no time until a majority's clocks show the same gap. If they do not, it forgets what it has counted. |
 | [Coming back with a large ledger](coming-back.md) | A fetch goes to the disk and replaces the state only afterwards, a start reads its log a run at a time, and a catch-up pulls from several peers within a budget. A snapshot from elsewhere counts only with a certified seal. |
+| [The connector](connector.md) | The connector keeps no state, and makes a file's ids and claims from facts that it reads once. A message takes two trips through the ledger, since its claims must hold before it pays, and JSON takes one. |
 | [A required core, and how a client abandons batches](contract.md) | Five rules are required and the rest are options. Cancelling a stream abandons its batches, and nothing is looked up for them. |
 | [A pure core and four workers](core-and-workers.md) | A pure state machine and four workers with first-in, first-out queues, so that the simulator runs production's code. |
 | [A crowd under overload](crowds.md) | The send interval follows the queue up to 500 ms, a crowded gateway announces longer pauses between keep-alives, and near gateways spend their spare time on fewer signatures. |

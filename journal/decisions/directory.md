@@ -27,6 +27,4 @@ A member's own `set_presence` would have stopped its older feed readers, since t
 
 ## What is left
 
-The file command still takes BICs from its own directory file, and does not look them up in the ledger's.
-
 The first version named the payee in a label of `/metrics` and in `/status`, which need no key. The outside check caught the label. Only the console names a silent member now.

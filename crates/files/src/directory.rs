@@ -95,7 +95,8 @@ impl Directory {
     /// The members that the ledger has given a BIC.
     pub async fn fetch_bics(client: &Client) -> Result<Vec<DirectoryEntry>, Error> {
         // Under older rules there are none, and the replica may not know the call.
-        if client.header(None).await?.0.next_rules < RulesVersion::V4 {
+        let height = client.member(client.identity().member, Freshness::Session).await?.height;
+        if client.header(Some(height)).await?.0.next_rules < RulesVersion::V4 {
             return Ok(Vec::new());
         }
         let pages = client.directory(Freshness::Session).map_ok(|page| page.items);

@@ -145,9 +145,10 @@ impl Express {
                 continue;
             }
             let turn = Turn(&self.dating);
-            for makes_block in [false, true] {
+            // The block of a message's claims is nearly always late enough. Asking for the newest goes through the log.
+            for height in [Some(self.client.token()), None] {
                 if lead().is_some() {
-                    let newest = age::time(Box::pin(self.newest(makes_block)).await?.time);
+                    let newest = Box::pin(age::time_of(&self.client, height)).await?;
                     self.facts.lock().iter_mut().for_each(|it| it.date = it.date.max(newest));
                 }
             }
@@ -159,13 +160,6 @@ impl Express {
             }
         }
         Ok(true)
-    }
-
-    async fn newest(&self, makes_block: bool) -> Result<Header, Error> {
-        if makes_block {
-            self.client.member(self.client.identity().member, Freshness::Linearizable).await?;
-        }
-        Ok(self.client.header(None).await?.0)
     }
 
     async fn facts(&self) -> Result<Facts, Error> {
@@ -194,15 +188,25 @@ impl Express {
     async fn read_facts(&self) -> Result<Facts, Error> {
         let client = &self.client;
         let before = self.facts.lock().filter(|it| it.timeline == client.timeline());
-        if before.is_none() {
-            // A recovery may have lost accounts, and what earlier runs were told is then at or below the token.
-            self.common.accounts.lock().clear();
-            self.newest(true).await?;
-        }
-        let (timeline, newest) = (client.timeline(), self.newest(false).await?);
-        client.learn_date().await?;
-        let floor = age::below_floor(client).await?.next();
-        let (first, _) = client.header(Some(floor.min(newest.height))).await?;
+        // The first read shows all that earlier runs were told. Later ones write nothing to the log.
+        let freshness = before.map_or(Freshness::Linearizable, |_| Freshness::Session);
+        let height = client.member(client.identity().member, freshness).await?.height;
+        let (timeline, (newest, _)) = (client.timeline(), client.header(Some(height)).await?);
+        let before = before.filter(|it| it.timeline == timeline);
+        let kept = match before {
+            Some(before) => client.header(Some(before.since.height().next().min(height))).await,
+            None => {
+                // A recovery may have lost accounts.
+                self.common.accounts.lock().clear();
+                client.learn_date().await.and(Err(Error::TooOld))
+            }
+        };
+        let (first, _) = match kept {
+            Err(Error::TooOld) => {
+                client.header(Some(age::below_floor(client).await?.next().min(height))).await?
+            }
+            kept => kept?,
+        };
         let (since, retained_from) = match first.height {
             Height(0 | 1) => (ReadToken(0), Timestamp::MIN),
             _ => (ReadToken::of_parent(&first), age::time(first.time)),
@@ -211,7 +215,8 @@ impl Express {
             Some(before) => before.claimed_from,
             None => end_of_old_rules(client, &first, &newest).await?,
         };
-        let (rules, date) = (newest.next_rules, age::time(newest.time));
+        let date = age::time(newest.time).max(before.map_or(Timestamp::MIN, |it| it.date));
+        let rules = newest.next_rules;
         let facts = Facts { timeline, rules, date, since, retained_from, claimed_from };
         Ok(*self.facts.lock().insert(facts))
     }

@@ -13,7 +13,7 @@ use std::{
 use foldhash::HashSet;
 use jiff::Timestamp;
 use kestrel_api::Cursor;
-use kestrel_client::{Client, Error, FeedEntry};
+use kestrel_client::{Client, Error, FeedEntry, Freshness};
 use kestrel_types::{Height, PaymentId, TimelineId};
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::sleep};
@@ -66,6 +66,7 @@ struct Reading<'a> {
     timeline: TimelineId,
     /// Only a cursor from a replica names its timeline.
     origin: Cursor,
+    floor: Height,
     read: Range<Height>,
     /// The newest block that has anything to mark.
     last_marked: Option<Height>,
@@ -100,6 +101,7 @@ impl Watch {
             client,
             timeline,
             origin,
+            floor: age::below_floor(client).await?.next(),
             read: now..now,
             last_marked,
             clear,
@@ -188,7 +190,9 @@ impl Run<'_> {
 impl Reading<'_> {
     /// Reads what is new. False if no replica has some of that.
     async fn forwards(&mut self) -> Result<bool, Error> {
-        let (asked_at, end) = (Instant::now(), self.client.header(None).await?.0.height.next());
+        // This read writes nothing to the log.
+        let (asked_at, own) = (Instant::now(), self.client.identity().member);
+        let end = self.client.member(own, Freshness::Session).await?.height.next();
         if !self.read_span(self.read.end..end).await? {
             return Ok(false);
         }
@@ -207,13 +211,15 @@ impl Reading<'_> {
 
     /// Reads so many earlier blocks, and says how many to read next, if any.
     async fn backwards(&mut self, blocks: u64) -> Result<Option<u64>, Error> {
-        let (floor, pages) = (age::below_floor(self.client).await?.next(), self.pages);
+        let (floor, pages) = (self.floor, self.pages);
         let start = Height(self.read.start.0.saturating_sub(blocks)).max(floor);
         match self.read_span(start..self.read.start).await {
             Ok(true) => self.read.start = self.read.start.min(start),
             Ok(false) => return Ok(None),
-            // The floor has risen.
-            Err(Error::TooOld) => return Ok(Some(blocks)),
+            Err(Error::TooOld) => {
+                self.floor = age::below_floor(self.client).await?.next();
+                return Ok(Some(blocks));
+            }
             Err(error) => return Err(error),
         }
         let before = self.read.start;

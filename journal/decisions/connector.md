@@ -1,0 +1,45 @@
+# The connector
+
+**Status:** current.
+
+**Summary:** The connector keeps no state, and makes a file's ids and claims from facts that it reads once. A message takes two trips through the ledger, since its claims must hold before it pays, and JSON takes one.
+
+## The problem
+
+A trial bank needed 246 lines of Java and twenty concepts to pay, and could have ISO 20022 or an HSM, but not both. `kestrel file send` took about a second for each message, of which most was reads and three trips through the log.
+
+## Paying once
+
+| Option | Result |
+|---|---|
+| An outbox on the connector's disk | It adds an fsync, and a disk that can be lost. The hub has an outbox already |
+| `file send` for each message | Right, but dozens of reads each, against a quota of eight at once. It remains for unusual messages |
+| Claims in the same batch as the payment | One trip. But a copy with its `TxId` and a new UETR is paid, and only then found out |
+| Read the claims, and then send all in one batch | One trip and a read. Two connectors race, and so does one with its own batch from before a crash |
+| **All claims in one trip, and then the payment** | Chosen. Of eight copies that race through two connectors, one is paid |
+
+So a pacs.008 takes one trip more than a payment by the Rust client, which across sites is far more than the 5 ms that were the aim. What stands in the way is the ledger: no request can depend on an earlier id of its batch being new.
+That would need both the gateway's search of the history and the execution's table to stop a batch at a conflict.
+
+An instant payment whose time is up refuses its file, so that a wrong clock costs no UETR. A hub needs more: its killed connector's attempt may still be on its way. So the connector uses the id up with a claim, and the ledger decides which came first.
+
+## What earlier releases paid
+
+The first version took only a message's `CreDtTm` for a sign that release 0.3.0 might have sent it. A case then had copies with a new date and UETR paid again, which `file send` refuses.
+
+| Option | Result |
+|---|---|
+| Two searches for each message | They take the member's quota of reads |
+| Search in full until a day after the member's last unclaimed payment | One payment by hand would slow the connector until midnight |
+| **Follow client 0 in the feed, and keep a mark for each such payment** | Chosen. Only a message with such a mark is searched for. Claims record the spans that have none, so a restart does not read them again |
+
+It follows about a second behind. A copy that comes sooner than that after an earlier command has paid is missed, as it is by two commands that run together.
+
+## The stream
+
+Server-sent events need no parser, and carry a cursor with each message. An offer's end has only its id in the ledger, while a hub knows it by its `TxId`. So the connector remembers the offers that it has shown, and looks up any other: every reader gets the same bytes.
+
+## Wrong guesses
+
+- Asking for the newest header looked like a local read. It goes through the log, and cost each pacs.008 a third trip. The block of the message's own claims now shows the ledger's date.
+- One thread wrote a reader's messages, at 137 µs each. At 20,000 a second the reader fell 4 s behind within 6 s.
