@@ -115,7 +115,9 @@ def kestrel(home: Path, command: str, *more: str, code: int = 0) -> str:
     """Its standard output and then its standard error."""
     environment = os.environ | {"XDG_STATE_HOME": str(home)}
     arguments = [str(KESTREL), *command.split(), *more]
-    done = subprocess.run(arguments, cwd=home, env=environment, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+    done = subprocess.run(
+        arguments, cwd=home, env=environment, capture_output=True, text=True, stdin=subprocess.DEVNULL
+    )
     assert done.returncode == code, done.stdout + done.stderr
     return done.stdout + done.stderr
 
@@ -144,7 +146,9 @@ def pacs_008(**texts: str | None) -> str:
     message = INSTANT.replace("<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>", "")
     new: dict[str, str | None] = {name: fresh()[:30] for name in ("MsgId", "EndToEndId", "TxId")}
     for name, text in (new | {"UETR": str(uuid.uuid4()), "CreDtTm": now()} | texts).items():
-        message, count = re.subn(f"(<{name}\\b[^>]*>).*?(</{name}>)", "" if text is None else f"\\g<1>{text}\\2", message)
+        message, count = re.subn(
+            f"(<{name}\\b[^>]*>).*?(</{name}>)", "" if text is None else f"\\g<1>{text}\\2", message
+        )
         assert count == 1, name
     return message
 

@@ -107,7 +107,9 @@ def test_an_instant_payment_whose_time_is_up_is_refused_for_good(home: Path, pay
 def test_nothing_is_paid_again_once_the_ledger_has_forgotten_it(tmp_path: Path) -> None:
     parties = {"debtor": {"account": "101"}, "creditor": {"account": "201"}}
     with dev(tmp_path, 1), connector(tmp_path, 1) as payer:
-        (tmp_path / "kestrel-dev/directory.csv").write_text(f"member,account,iban\n1,101,{IBANS[1]}\n2,201,{IBANS[2]}\n")
+        (tmp_path / "kestrel-dev/directory.csv").write_text(
+            f"member,account,iban\n1,101,{IBANS[1]}\n2,201,{IBANS[2]}\n"
+        )
         payer.kill()
         payer.start()
         message, instruction = pacs_008(), payment("transfer", **parties)

@@ -43,7 +43,11 @@ def test_both_banks_are_told_all_and_any_cursor_resumes(home: Path, payer: Conne
             assert bank.so_far(f"{form}&cursor=earliest", last_event_id=events[0].cursor) == events[1:]
 
     accepted, rejected = (it.data for it in payer.so_far()[:2])
-    assert [element(accepted, it) for it in ("OrgnlMsgId", "OrgnlUETR", "TxSts")] == [element(paid, "MsgId"), uetr, "ACSC"]
+    assert [element(accepted, it) for it in ("OrgnlMsgId", "OrgnlUETR", "TxSts")] == [
+        element(paid, "MsgId"),
+        uetr,
+        "ACSC",
+    ]
     assert [element(rejected, it) for it in ("OrgnlTxId", "TxSts", "Cd")] == [name, "RJCT", "MS03"]
     assert element(payee.so_far()[5].data, "Ustrd") == "Line 1\nid: 0:0\n\n<&>"
     offered = json.loads(payee.so_far("format=json")[0].data)
