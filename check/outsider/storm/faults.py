@@ -35,7 +35,7 @@ class Storm(Faults):
 
     def run(self, seconds, kinds=KINDS, disasters=0.0, fills_table=False):
         self.paused, self.may_fail, self.leaving, self.revive = set(), set(), set(), set()
-        self.floods, end = 1, monotonic() + seconds
+        self.floods = 1
         try:
             self.recover()
             self.copy_all()
@@ -45,9 +45,10 @@ class Storm(Faults):
                     while monotonic() < until:
                         self.round(kinds, False)
                     step()
-                end = monotonic() + 2 * seconds / 5
+                seconds *= 2 / 5
             if fills_table:
                 self.activate(TRIAL_RULES)
+            end = monotonic() + seconds
             while monotonic() < end:
                 self.round(kinds, self.random.random() < disasters)
         except GaveUp as why:
