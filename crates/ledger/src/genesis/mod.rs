@@ -1,6 +1,7 @@
 //! The state that a cluster starts with.
 
 mod accounts;
+mod aged;
 
 use kestrel_types::{
     AccountId, Amount, ClusterId, Credential, Currency, Digest, Globals, Header, Identity, KeyId,
