@@ -27,7 +27,7 @@ mod work;
 
 use std::time::Duration;
 
-pub use archive::{ArchiveWorker, IdSearch, ResolveWork, Resolver, submit};
+pub use archive::{ArchiveWorker, IdSearch, Prober, ResolveWork, Resolver, submit};
 pub use boot::boot;
 pub use execution::{ExecutionWorker, Outlet};
 pub use fatal::Fatal;

@@ -1,5 +1,6 @@
 //! Processes that keep no state: they send payment ids, new and old, to any replica, and never retry.
 
+use kestrel_node::{Prober, ResolveWork, Work, Worker};
 use kestrel_types::{
     Batch, ClientId, Height, Identified, MemberId, Operation, PaymentId, Request, Seq,
 };
@@ -39,7 +40,17 @@ impl World {
         submission.since = has_since.then_some(Height(0));
         let process = self.process(replica);
         process.calls.insert(call, Call::ById(batch));
-        let work = kestrel_node::submit(&process.node.history, submission);
+        let mut work = kestrel_node::submit(&process.node.history, submission);
+        if let Work::Resolve(ResolveWork::Ids(search)) = work {
+            // A simulated read takes no time, so the prober needs no queue of its own.
+            let (mut prober, mut done) = (Prober::new(process.node.history.clone()), None);
+            let (mut jobs, mut due) = (vec![search], Some(now));
+            while let Some(now) = due {
+                let out = &mut |work| done = Some(work);
+                due = prober.run(now, std::mem::take(&mut jobs), out).expect("it cannot fail");
+            }
+            work = done.expect("the prober passes every search on");
+        }
         self.enqueue(replica, work);
     }
 

@@ -1,11 +1,13 @@
 //! A gateway's search of its history for the payment ids of a batch, before the batch is ordered.
 //!
 //! The memory of the index rules out most new ids at once, on the caller's thread. A batch with any
-//! other id goes to the [`Resolver`](super::Resolver), which may wait for the disk. So does one with a
-//! return, whose payment must be read.
+//! other id goes to the [`Prober`](super::Prober), which rules out nearly all the rest with one read each. What is
+//! left goes to the [`Resolver`](super::Resolver), as does a batch with a return, whose payment must be read.
 //!
 //! An id is new only if this search and the ledger's table together cover every height above its `since`, or every
 //! height if it has none. Any other is marked as a repeat, so it gets its first outcome or is too old.
+
+use std::{cmp::Reverse, mem};
 
 use kestrel_replica::{Event, Reply, Retry, Submission};
 use kestrel_store::{
@@ -34,7 +36,8 @@ pub struct IdSearch {
     has_gap: bool,
 }
 
-/// The work that takes an admitted batch towards the log. Every batch must enter this way.
+/// The work that takes an admitted batch towards the log. Every batch must enter this way. A search that it
+/// leaves for the resolver should pass the prober first.
 #[inline]
 pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Work {
     if !submission.has_ids {
@@ -76,10 +79,28 @@ impl IdSearch {
         self.submission.size()
     }
 
-    /// Starts the reads of its ids, so that they overlap with each other and with those of other batches.
-    pub(super) fn prefetch<D: Disk>(&self, history: &HistoryReader<D>) {
-        history
-            .prefetch_ids(self.batch.client.member, self.doubtful.iter().rev().map(|(_, id)| *id));
+    pub(super) fn member(&self) -> MemberId {
+        self.batch.client.member
+    }
+
+    /// Its doubtful ids, which count as ruled out unless they are [doubted](Self::doubt) again.
+    pub(super) fn take_doubtful(&mut self) -> Vec<(u16, PaymentId)> {
+        mem::take(&mut self.doubtful)
+    }
+
+    pub(super) fn doubt(&mut self, at: u16, id: PaymentId) {
+        self.doubtful.push((at, id));
+    }
+
+    /// Its sender's `since`, or `None` if its caller has gone, for whom nothing is read.
+    pub(super) fn since_if_wanted(&self) -> Option<Height> {
+        (!self.submission.is_abandoned()).then_some(self.submission.since.unwrap_or_default())
+    }
+
+    /// Finishes a search that has been probed, or leaves the rest to the resolver.
+    pub(super) fn pass_on<D: Disk>(mut self: Box<Self>, history: &HistoryReader<D>) -> Work {
+        self.doubtful.sort_unstable_by_key(|(at, _)| Reverse(*at));
+        if self.is_done() { self.finish(history) } else { Work::Resolve(ResolveWork::Ids(self)) }
     }
 
     pub(super) fn is_done(&self) -> bool {

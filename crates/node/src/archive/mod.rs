@@ -6,6 +6,7 @@
 
 mod backfill;
 mod id_search;
+mod prober;
 mod resolve;
 
 use std::{io, sync::Arc, time::Duration};
@@ -17,6 +18,7 @@ use kestrel_types::{Certificate, Height, Verifier};
 use self::backfill::Backfill;
 pub use self::{
     id_search::{IdSearch, submit},
+    prober::Prober,
     resolve::{ResolveWork, Resolver},
 };
 use crate::{ArchiveWork, Fatal, SnapshotWork, Work, Worker};

@@ -1,5 +1,5 @@
 //! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict. It also
-//! [searches](super::id_search) for the payment ids that memory could not rule out.
+//! [searches](super::id_search) for the payment ids that the index could not rule out.
 //!
 //! A return that execution has held back comes here too. By now the history has that block, so the gateway searches
 //! again, and orders the batch once more if it has anything new to say of the payment.
@@ -106,9 +106,6 @@ impl<D: Disk> Resolver<D> {
             && self.history.is_loading_ids();
         if is_better_elsewhere || self.bytes + held >= WAITING_BYTES_MAX {
             return job.finish(&self.history, out);
-        }
-        if let Job::Ids(search) = &job {
-            search.prefetch(&self.history);
         }
         let queue = self.queues.entry(member).or_default();
         queue.bytes += job.bytes();

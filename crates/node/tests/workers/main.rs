@@ -9,6 +9,7 @@ mod fetch;
 mod floor;
 mod forged;
 mod layers;
+mod probes;
 mod repeats;
 mod rig;
 mod seals;

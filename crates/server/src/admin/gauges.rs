@@ -153,6 +153,7 @@ impl Gauges {
             ("log", dispatcher.log.waiting() as f64),
             ("execution", dispatcher.execution.waiting() as f64),
             ("archive", dispatcher.archive.waiting() as f64),
+            ("prober", dispatcher.prober.waiting() as f64),
             ("resolver", dispatcher.resolver.waiting() as f64),
             ("snapshots", dispatcher.snapshots.waiting() as f64),
         ];

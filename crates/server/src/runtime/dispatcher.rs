@@ -13,7 +13,9 @@ use kestrel_edge::tokens::RecentTokens;
 use kestrel_edge::{admission::SharedAdmission, lockout::MemberLockout};
 use kestrel_net::{beat::Parcels, mailbox::Mailbox};
 use kestrel_net::{clock::ProcessClock, suspension::SuspensionWatch};
-use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, ResolveWork, SnapshotWork, Work};
+use kestrel_node::{
+    ArchiveWork, ExecutionWork, IdSearch, LogWork, ResolveWork, SnapshotWork, Work,
+};
 use kestrel_replica::{Event, ExecutionJob, LogJob, Notice, Standing, Status};
 use kestrel_types::Height;
 use parking_lot::Mutex;
@@ -43,6 +45,7 @@ pub(crate) struct Dispatcher {
     pub(crate) log: Mailbox<LogWork>,
     pub(crate) execution: Mailbox<ExecutionWork>,
     pub(crate) archive: Mailbox<ArchiveWork>,
+    pub(crate) prober: Mailbox<Box<IdSearch>>,
     pub(crate) resolver: Mailbox<ResolveWork>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(super) block_cost: Mutex<BlockCost>,
@@ -84,6 +87,7 @@ impl Dispatcher {
             log: Mailbox::default(),
             execution: Mailbox::default(),
             archive: Mailbox::default(),
+            prober: Mailbox::default(),
             resolver: Mailbox::default(),
             snapshots: Mailbox::default(),
             block_cost: Mutex::default(),

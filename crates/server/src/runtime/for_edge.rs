@@ -13,7 +13,7 @@ use kestrel_edge::{
     snapshot_files::SnapshotFiles,
     tokens::RecentTokens,
 };
-use kestrel_node::{ExecutionWork, Work};
+use kestrel_node::{ExecutionWork, ResolveWork, Work};
 use kestrel_replica::{CallId, Event, Freshness, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{Height, MemberId, RecoveryOrder};
@@ -57,6 +57,7 @@ impl Submit for LocalReplica {
     fn submit(&self, submission: Submission) {
         match kestrel_node::submit(&self.history, submission) {
             Work::Replica(event) => self.dispatcher.tell_replica(event),
+            Work::Resolve(ResolveWork::Ids(search)) => self.dispatcher.prober.post(search),
             other => self.dispatcher.route(other),
         }
     }

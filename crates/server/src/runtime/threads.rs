@@ -1,4 +1,4 @@
-//! The six threads that do a replica's work: one for the protocol and one for each worker.
+//! The seven threads that do a replica's work: one for the protocol and one for each worker.
 //!
 //! None of them is a Tokio task, since Tokio's timers are too coarse for the protocol, and the workers
 //! block. While blocks are small, the protocol's thread and execution's mostly sleep: see
@@ -7,7 +7,7 @@
 use std::{sync::Arc, thread};
 
 use kestrel_net::mailbox::Mailbox;
-use kestrel_node::{LogWorker, Node, Work, Worker};
+use kestrel_node::{LogWorker, Node, Prober, Work, Worker};
 use kestrel_store::RealDisk;
 
 use super::{
@@ -19,7 +19,7 @@ use crate::setup::vmclock::VmClock;
 
 /// Starts the threads. They run until the process ends.
 pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: &Arc<Dispatcher>) {
-    let Node { replica, log, mut execution, archive, resolver, snapshots, .. } = node;
+    let Node { replica, log, mut execution, archive, resolver, snapshots, history, .. } = node;
     let outlet = dispatcher.clone();
     execution.stream_to(Arc::new(move |event| outlet.route(Work::Replica(event))));
     let executor = Arc::new(Executor::new(Rounds::new("execution", execution, dispatcher)));
@@ -28,6 +28,9 @@ pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: 
     spawn("execution", dispatcher, move |dispatcher| executor.serve(dispatcher));
     spawn("archive", dispatcher, |dispatcher| {
         work("archive", archive, &dispatcher.archive, dispatcher)
+    });
+    spawn("prober", dispatcher, |dispatcher| {
+        work("prober", Prober::new(history), &dispatcher.prober, dispatcher)
     });
     spawn("resolver", dispatcher, |dispatcher| {
         work("resolver", resolver, &dispatcher.resolver, dispatcher)

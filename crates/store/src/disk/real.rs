@@ -128,6 +128,19 @@ impl File for RealFile {
         self.file.read_exact_at(buffer, offset).map_err(cannot("read", &self.path))
     }
 
+    #[cfg(target_os = "linux")]
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        let length = buffer.len();
+        let buffers = &mut [io::IoSliceMut::new(buffer)];
+        match preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) {
+            Ok(read) if read == length => Ok(true),
+            Err(Errno::AGAIN) => Ok(false),
+            // The file system may not know the flag. Any other error is left for this read to name.
+            _ => self.read_at(offset, buffer).map(|()| true),
+        }
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset).map_err(cannot("write", &self.path))
     }

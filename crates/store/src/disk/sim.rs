@@ -46,6 +46,7 @@ struct State {
     is_quota: bool,
     /// The read that fails, counted as `reads` does.
     failing_read: Option<u64>,
+    prefetches: u64,
 }
 
 /// A creation, a renaming or a removal.
@@ -63,6 +64,8 @@ struct Contents {
     unsynced: Vec<Change>,
     /// Any read of these bytes fails.
     bad: Range<u64>,
+    /// Whether only a read that waits gets its bytes.
+    is_slow: bool,
 }
 
 enum Change {
@@ -250,6 +253,11 @@ impl SimDisk {
         self.0.lock().find(name).expect("the file to damage exists").lock().bad = bytes;
     }
 
+    /// Keeps a file's bytes from every read that does not wait for them, or ends that.
+    pub fn delay_reads_of(&self, name: &str, is_slow: bool) {
+        self.0.lock().find(name).expect("the file to delay exists").lock().is_slow = is_slow;
+    }
+
     /// Lets this many more changes and syncs succeed, and fails all that follow. This is how a
     /// crash falls in the middle of a job.
     pub fn fail_after(&self, operations: u64) {
@@ -301,6 +309,11 @@ impl SimDisk {
     /// In how many reads.
     pub fn reads(&self) -> u64 {
         self.0.lock().reads
+    }
+
+    /// How many reads have been started ahead of time.
+    pub fn prefetches(&self) -> u64 {
+        self.0.lock().prefetches
     }
 
     /// How much has been written to its files, whatever has become of that since.
@@ -391,6 +404,15 @@ impl File for SimFile {
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let is_slow = self.inode.lock().is_slow;
+        if is_slow { Ok(false) } else { self.read_at(offset, buffer).map(|()| true) }
+    }
+
+    fn prefetch(&self, _bytes: Range<u64>) {
+        self.disk.0.lock().prefetches += 1;
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

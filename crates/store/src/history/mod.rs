@@ -38,7 +38,7 @@ mod varint;
 mod writer;
 
 pub use catalog::Extent;
-pub use id_index::SyntheticIds;
+pub use id_index::{PageRead, Probe, SyntheticIds};
 pub use index::ids::PaymentName;
 pub use inventory::SegmentFiles;
 use kestrel_types::Height;

@@ -34,6 +34,12 @@ impl Key {
         self.0 | SPAN_MASK
     }
 
+    /// Which of so many equal parts of its slice it lies in, if the slice's keys share `depth` bits.
+    #[inline]
+    pub(super) fn share_of(self, depth: u32, parts: usize) -> usize {
+        ((u128::from(self.0 << depth) * parts as u128) >> 64) as usize
+    }
+
     /// A hash that does not depend on the slice, although the keys of a slice begin alike.
     #[inline]
     pub(super) fn spread(self) -> u64 {

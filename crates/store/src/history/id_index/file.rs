@@ -9,7 +9,8 @@
 //! ```
 //!
 //! Numbers are little-endian. A *fence* is the first entry of a page. A file gets its name once it is synced, in
-//! place of the slice's last one. A crash leaves either, and each says what it covers.
+//! place of the slice's last one. A crash leaves either, and each says what it covers. A [synthetic](super::synthetic)
+//! file has one more frame after the filter, of entries that are to be pending.
 
 use std::{
     io,
@@ -113,8 +114,8 @@ fn put_words(words: &[u64], bytes: &mut Vec<u8>) {
 }
 
 impl SliceFile {
-    /// Reads all but the pages.
-    pub(super) fn open(disk: &impl Disk, prefix: Prefix) -> io::Result<(Self, Coverage)> {
+    /// Reads all but the pages. Also gives what it covers, and any entries that are to be pending.
+    pub(super) fn open(disk: &impl Disk, prefix: Prefix) -> io::Result<(Self, Coverage, Vec<u64>)> {
         let (name, mut count) = (prefix.file(), [0; 8]);
         let file = disk.open(&name)?;
         let end = file.size()?.checked_sub(8).ok_or_else(damaged)?;
@@ -126,7 +127,8 @@ impl SliceFile {
         let (head, rest) = frame::split(&bytes, 0).ok_or_else(damaged)?;
         let Head { identity, entries, probes, coverage } = FORMAT.decode(&name, head)?;
         let (fences, rest) = frame::split(rest, identity.salt(0)).ok_or_else(damaged)?;
-        let (filter, _) = frame::split(rest, identity.salt(1)).ok_or_else(damaged)?;
+        let (filter, rest) = frame::split(rest, identity.salt(1)).ok_or_else(damaged)?;
+        let pending = frame::split(rest, identity.salt(2)).into_iter().flat_map(|it| words(it.0));
         let is_consistent = identity.prefix == prefix
             && fences.len() as u64 == 8 * pages
             && entries.div_ceil(PAGE_ENTRIES as u64) == pages;
@@ -137,7 +139,7 @@ impl SliceFile {
         let fences = words(fences).collect();
         let file =
             Self { identity, entries: entries as usize, fences, filter, is_damaged: false.into() };
-        is_consistent.then_some((file, coverage)).ok_or_else(damaged)
+        is_consistent.then_some((file, coverage, pending.collect())).ok_or_else(damaged)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
@@ -150,15 +152,39 @@ impl SliceFile {
 
     /// The pages that can have this key. That is one, unless its entries straddle two.
     pub(super) fn pages_of(&self, key: Key) -> Range<usize> {
-        let first = self.fences.partition_point(|fence| *fence < key.0);
+        // Keys are uniform, so the guess is within a few pages. A binary search would miss the cache at every step.
+        let guess = key.share_of(self.identity.prefix.depth, self.fences.len());
+        let (below, above) = self.fences.split_at(guess);
+        let first = guess - below.iter().rev().take_while(|it| **it >= key.0).count()
+            + above.iter().take_while(|it| **it < key.0).count();
         let more = self.fences[first..].iter().take_while(|it| **it <= key.last_entry()).count();
         first.saturating_sub(1)..first + more
     }
 
-    pub(super) fn prefetch(&self, disk: &impl Disk, pages: Range<usize>) {
-        if let Ok(file) = disk.open(&self.identity.prefix.file()) {
-            file.prefetch((pages.start * PAGE_BYTES) as u64..(pages.end * PAGE_BYTES) as u64);
+    /// Whether the key has an entry, or `None` if the disk has yet to bring a page that could say.
+    pub(super) fn try_find(
+        &self,
+        file: &impl File,
+        pages: Range<usize>,
+        key: Key,
+    ) -> io::Result<Option<bool>> {
+        let mut page = [0; PAGE_BYTES];
+        for nth in pages {
+            if !file.try_read_at((nth * PAGE_BYTES) as u64, &mut page)? {
+                return Ok(None);
+            }
+            if words(self.payload(nth, &page)?).any(|entry| Key::of_entry(entry) == key) {
+                return Ok(Some(true));
+            }
         }
+        Ok(Some(false))
+    }
+
+    /// The entries of a page that passes its checksum.
+    fn payload<'a>(&self, nth: usize, page: &'a [u8]) -> io::Result<&'a [u8]> {
+        let (payload, stated) = page.split_at(8 * PAGE_ENTRIES);
+        let checksum = u64::from(frame::checksum(self.identity.salt(nth), payload));
+        (stated == checksum.to_le_bytes()).then_some(payload).ok_or_else(damaged)
     }
 
     /// The entries of these pages, in one read.
@@ -170,12 +196,7 @@ impl SliceFile {
         let bytes = file.read_vec((pages.start * PAGE_BYTES) as u64, pages.len() * PAGE_BYTES);
         let mut entries = Vec::with_capacity(pages.len() * PAGE_ENTRIES);
         for (nth, page) in pages.zip(bytes.inspect_err(mark)?.chunks(PAGE_BYTES)) {
-            let (payload, stated) = page.split_at(8 * PAGE_ENTRIES);
-            if stated != u64::from(frame::checksum(self.identity.salt(nth), payload)).to_le_bytes()
-            {
-                return Err(damaged()).inspect_err(mark);
-            }
-            entries.extend(words(payload));
+            entries.extend(words(self.payload(nth, page).inspect_err(mark)?));
         }
         Ok(entries)
     }
@@ -243,7 +264,7 @@ impl<F: File> SliceDraft<F> {
     }
 
     /// Writes the rest, and syncs the file. It keeps the name of a draft.
-    pub(super) fn finish(mut self, coverage: Coverage) -> io::Result<SliceFile> {
+    pub(super) fn finish(mut self, coverage: Coverage, pending: &[u64]) -> io::Result<SliceFile> {
         while !self.buffer.len().is_multiple_of(PAGE_BYTES) {
             self.put(self.last.unwrap_or_default());
         }
@@ -255,6 +276,9 @@ impl<F: File> SliceDraft<F> {
         frame::append_with(&mut self.buffer, identity.salt(1), |bytes| {
             put_words(filter.blocks.as_flattened(), bytes);
         });
+        if !pending.is_empty() {
+            frame::append_with(&mut self.buffer, identity.salt(2), |it| put_words(pending, it));
+        }
         self.buffer.extend((fences.len() as u64).to_le_bytes());
         self.file.append(&self.buffer)?;
         self.file.sync()?;

@@ -33,7 +33,7 @@ impl Filter {
 
     #[inline]
     fn position(&self, key: Key) -> usize {
-        ((u128::from(key.0 << self.depth) * self.blocks.len() as u128) >> 64) as usize
+        key.share_of(self.depth, self.blocks.len())
     }
 
     /// Each of a key's bits, as a word of its block and a mask.

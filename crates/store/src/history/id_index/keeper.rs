@@ -2,7 +2,7 @@
 //!
 //! The index holds nothing that cannot be made again, so no failure in its files stops the history.
 
-use std::{collections::BTreeSet, io, sync::atomic::Ordering};
+use std::{collections::BTreeSet, hint::black_box, io, sync::atomic::Ordering};
 
 use kestrel_types::Height;
 use rangemap::RangeInclusiveSet;
@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Disk,
     history::{
-        Salt,
+        HistoryOptions, Salt,
         catalog::Catalog,
         index::{ids::is_id, mentions::Posting},
         shared::Shared,
@@ -27,7 +27,7 @@ use crate::{
 
 /// Sweeping begins once one entry is pending for this many in the files. Each entry is then written half as many times.
 const STORED_PER_PENDING: usize = 16;
-/// It also begins once this many are pending. They take about 14 bytes each, and a start loads them again.
+/// It also begins once this many are pending. They take about 10 bytes each, and a start loads them again.
 const PENDING_MAX: usize = 48 << 20;
 /// Gateways wait while entries are added, so the lock is given up after this many.
 const INSERTS_PER_LOCK: usize = 512;
@@ -43,6 +43,11 @@ pub(in crate::history) struct Keeper<D: Disk> {
     /// How many entries are to be swept for those that were appended.
     owed: usize,
     next_generation: u64,
+}
+
+/// A sweep is due once more entries are pending.
+pub(super) fn pending_max(stored: usize, options: &HistoryOptions) -> usize {
+    (stored / STORED_PER_PENDING).min(PENDING_MAX).max(options.id_slice_entries / 2)
 }
 
 fn held(catalog: &Catalog) -> RangeInclusiveSet<u64> {
@@ -70,10 +75,12 @@ impl<D: Disk> Keeper<D> {
             let mut deeper =
                 found.range((prefix.first_entry(), prefix.depth + 1)..=(prefix.last_entry(), 0));
             let mut lacking = known.clone();
-            if let Some((file, coverage)) = opened {
+            if let Some((file, coverage, pending)) = opened {
                 coverage.verify(&catalog, &by_serial).into_iter().for_each(|it| lacking.remove(it));
                 unused.remove(&prefix.file());
-                slices.push(Slice::new(prefix, Some(file), lacking));
+                let mut slice = Slice::new(prefix, Some(file), lacking);
+                slice.pending.merge(&pending);
+                slices.push(slice);
             } else if deeper.next().is_some() {
                 prefixes.extend(prefix.halves().into_iter().rev());
             } else {
@@ -90,7 +97,7 @@ impl<D: Disk> Keeper<D> {
             stored: slices.iter().map(Slice::stored_entries).sum(),
             next_generation: generations.max().map_or(0, |last| last.saturating_add(1)),
             sweep: None,
-            pending: 0,
+            pending: slices.iter().map(|it| it.pending.len()).sum(),
             retry_at: 0,
             owed: 0,
         };
@@ -121,12 +128,15 @@ impl<D: Disk> Keeper<D> {
     ) {
         for ids in ids.chunks(INSERTS_PER_LOCK) {
             let mut index = shared.id_index.write();
-            for &(id, height) in ids {
-                let entry = index.layout.entry(index.layout.key(id), height);
+            let layout = index.layout;
+            let entries = Vec::from_iter(ids.iter().map(|it| layout.entry(layout.key(it.0), it.1)));
+            let touch = |entry: &u64| index.slices[index.position(*entry)].pending.touch(*entry);
+            black_box(entries.iter().map(touch).fold(0, |all, one| all ^ one));
+            for (entry, &(_, height)) in entries.into_iter().zip(ids) {
                 let position = index.position(entry);
                 let slice = &mut index.slices[position];
                 if is_wanted(slice, height) {
-                    self.pending += usize::from(slice.insert(entry));
+                    self.pending += usize::from(slice.pending.insert(entry));
                     if let Some(sweep) = self.sweep.as_mut().filter(|it| it.position == position) {
                         sweep.arrivals.push(entry);
                     }
@@ -178,8 +188,7 @@ impl<D: Disk> Keeper<D> {
     }
 
     fn is_due(&self, shared: &Shared<D>) -> bool {
-        let limit = (self.stored / STORED_PER_PENDING).min(PENDING_MAX);
-        self.pending > limit.max(shared.options.id_slice_entries / 2).max(self.retry_at)
+        self.pending > pending_max(self.stored, &shared.options).max(self.retry_at)
     }
 
     /// Says whether there was a step to take.

@@ -1,7 +1,7 @@
 //! The index of all retained payment ids, by which a new id is known to be new with at most one read.
 //!
 //! An id's hash chooses a *slice*. A slice has a sorted [file] of [entries](entry), a [filter] over that file, and a
-//! hash table of the entries that are *pending*, having come since. The [sweep] rewrites one file after another,
+//! table of the entries that are [pending], having come since. The [sweep] rewrites one file after another,
 //! merges the pending entries in and drops the expired ones. A slice that grows too large is split, and a small
 //! ledger has no files at all.
 //!
@@ -15,6 +15,8 @@ mod file;
 mod filter;
 mod keeper;
 mod load;
+mod pending;
+mod probe;
 mod sweep;
 mod synthetic;
 
@@ -23,15 +25,18 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use hashbrown::HashTable;
 use kestrel_types::Height;
 use rangemap::RangeInclusiveSet;
 
 pub(super) use self::keeper::Keeper;
-pub use self::synthetic::SyntheticIds;
 use self::{
     entry::{Key, Layout},
     file::{PAGE_BYTES, Prefix, SliceFile},
+    pending::Pending,
+};
+pub use self::{
+    probe::{PageRead, Probe},
+    synthetic::SyntheticIds,
 };
 use super::{index::mentions::Posting, shared::Shared};
 use crate::Disk;
@@ -43,35 +48,27 @@ const DEPTH_MAX: u32 = 19;
 struct Slice {
     prefix: Prefix,
     file: Option<Arc<SliceFile>>,
-    pending: HashTable<u64>,
+    pending: Pending,
     /// The known heights whose ids may not all be in the file or the table yet.
     lacking: RangeInclusiveSet<u64>,
 }
 
 impl Slice {
     fn new(prefix: Prefix, file: Option<SliceFile>, lacking: RangeInclusiveSet<u64>) -> Self {
-        Self { prefix, file: file.map(Arc::new), pending: HashTable::new(), lacking }
-    }
-
-    /// Says whether the entry is new to the table.
-    #[inline]
-    fn insert(&mut self, entry: u64) -> bool {
-        let hash = |entry: &u64| Key::of_entry(*entry).spread().rotate_left(32);
-        let count = self.pending.len();
-        self.pending.entry(hash(&entry), |it| *it == entry, hash).or_insert(entry);
-        self.pending.len() > count
-    }
-
-    #[inline]
-    fn pending_of(&self, key: Key) -> impl Iterator<Item = u64> {
-        let near = self.pending.iter_hash(key.spread().rotate_left(32)).copied();
-        near.filter(move |entry| Key::of_entry(*entry) == key)
+        Self { prefix, file: file.map(Arc::new), pending: Pending::new(prefix.depth), lacking }
     }
 
     /// The file, unless its filter rules the key out.
     #[inline]
     fn file_with(&self, key: Key) -> Option<&Arc<SliceFile>> {
         self.file.as_ref().filter(|file| file.filter.may_hold(key))
+    }
+
+    /// Whether a `retained` block that the file does not cover may have the key.
+    #[inline]
+    fn has_doubt_in_memory(&self, key: Key, retained: &RangeInclusive<u64>) -> bool {
+        self.pending.entries_of(key).next().is_some()
+            | self.lacking.last().is_some_and(|it| it.end() >= retained.start())
     }
 
     fn stored_entries(&self) -> usize {
@@ -146,16 +143,14 @@ impl IdIndex {
         let is_doubtful = |nth: &usize| {
             let key = self.layout.key(ids[*nth]);
             let slice = self.slice(key);
-            slice.file_with(key).is_some()
-                | slice.pending_of(key).next().is_some()
-                | slice.lacking.last().is_some_and(|it| it.end() >= retained.start())
+            slice.file_with(key).is_some() | slice.has_doubt_in_memory(key, retained)
         };
         (0..ids.len()).filter(|nth| has_gap || is_doubtful(nth)).collect()
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
         let of_file = |slice: &Slice| slice.file.as_ref().map_or(0, |file| file.memory_bytes());
-        self.slices.iter().map(|it| of_file(it) + it.pending.allocation_size()).sum()
+        self.slices.iter().map(|it| of_file(it) + it.pending.memory_bytes()).sum()
     }
 }
 
@@ -174,7 +169,7 @@ impl<D: Disk> Shared<D> {
         let mut suspects = slice.lacking.clone();
         suspects.extend(index.unknown(retained, since));
         let (mut entries, file) =
-            (Vec::from_iter(slice.pending_of(key)), slice.file_with(key).cloned());
+            (Vec::from_iter(slice.pending.entries_of(key)), slice.file_with(key).cloned());
         drop(index);
 
         let mut bytes = 0;
@@ -192,16 +187,5 @@ impl<D: Disk> Shared<D> {
         suspects.extend(entries.into_iter().flat_map(|entry| layout.spans(entry, retained)));
         suspects.remove(0..=retained.start().saturating_sub(1));
         (suspects, bytes)
-    }
-
-    /// Asks the disk for the page that [`Shared::suspects`] would read.
-    pub(super) fn prefetch_id(&self, id: Posting) {
-        let index = self.id_index.read();
-        let key = index.layout.key(id);
-        let file = index.slice(key).file_with(key).cloned();
-        drop(index);
-        if let Some(file) = file {
-            file.prefetch(&self.disk, file.pages_of(key));
-        }
     }
 }

@@ -49,8 +49,7 @@ impl<F: File> Sweep<F> {
             *next_generation += 1;
             Identity { layout: index.layout, prefix, generation: *next_generation - 1 }
         }));
-        let mut pending = Vec::from_iter(slice.pending.iter().copied());
-        pending.sort_unstable_by(|one, other| other.cmp(one));
+        let pending = Vec::from_iter(slice.pending.iter().rev());
         Self {
             position,
             arrivals: Vec::new(),
@@ -120,10 +119,12 @@ impl<F: File> Sweep<F> {
         let (disk, mut slices) = (&shared.disk, Vec::new());
         let lacking = shared.id_index.read().slices[self.position].lacking.clone();
         for draft in mem::take(&mut self.drafts) {
-            let file = draft.finish(self.coverage.clone())?;
+            let file = draft.finish(self.coverage.clone(), &[])?;
             slices.push(Slice::new(file.identity.prefix, Some(file), lacking.clone()));
         }
-        self.arrivals.iter().for_each(|entry| _ = slices[self.part_of(*entry)].insert(*entry));
+        self.arrivals
+            .iter()
+            .for_each(|entry| _ = slices[self.part_of(*entry)].pending.insert(*entry));
         slices.iter().try_for_each(|it| disk.rename(&it.prefix.draft_file(), &it.prefix.file()))?;
         let is_split = slices.len() > 1;
         if is_split {

@@ -1,6 +1,7 @@
 //! Files of the index with made-up entries, so that a benchmark can start with an old ledger's index.
 //!
 //! They cover no segment and name the first heights, whose blocks show each hit to be false. No replica calls this.
+//! As many entries are pending as in an index that has run for long, so the sweep runs from the start.
 
 use std::io;
 
@@ -13,10 +14,11 @@ use super::{
     entry::{Key, Layout},
     file::{Identity, Prefix, SliceDraft},
     filter::Filter,
+    keeper::pending_max,
     sweep::STEP_ENTRIES,
 };
 use crate::{
-    Disk, File,
+    Disk,
     history::{HistoryOptions, Salt},
 };
 
@@ -39,10 +41,22 @@ impl SyntheticIds {
         1 << self.depth
     }
 
-    /// Writes one of them, drops it from the system's cache, and returns its name.
-    pub fn write(&self, disk: &impl Disk, number: u64) -> io::Result<String> {
-        let (prefix, entries) =
-            (Prefix { depth: self.depth, number }, self.ids.div_ceil(self.slices()));
+    /// How many of the ids are pending.
+    fn pending(&self) -> u64 {
+        (pending_max(self.ids as usize, &self.options) as u64).min(self.ids)
+    }
+
+    /// The name of one of the files.
+    pub fn name(&self, number: u64) -> String {
+        Prefix { depth: self.depth, number }.file()
+    }
+
+    /// Writes that file.
+    pub fn write(&self, disk: &impl Disk, number: u64) -> io::Result<()> {
+        let (prefix, slices) = (Prefix { depth: self.depth, number }, self.slices());
+        let entries = (self.ids - self.pending()).div_ceil(slices);
+        // The first slice is the next to be swept, and the last has just been.
+        let pending = self.pending() * (2 * (slices - number) - 1) / (slices * slices);
         let identity = Identity {
             layout: Layout::new(Salt::default(), &self.options),
             prefix,
@@ -60,9 +74,11 @@ impl SyntheticIds {
                 draft.flush()?;
             }
         }
-        draft.finish(Coverage::default())?;
-        disk.rename(&prefix.draft_file(), &prefix.file())?;
-        disk.open(&prefix.file())?.evict(0..8 * entries);
-        Ok(prefix.file())
+        let keys = prefix.first_entry()..=prefix.last_entry();
+        let pending = (0..pending).map(|_| Key::of_entry(rng.random_range(keys.clone())).0);
+        let mut pending = Vec::from_iter(pending);
+        pending.sort_unstable();
+        draft.finish(Coverage::default(), &pending)?;
+        disk.rename(&prefix.draft_file(), &prefix.file())
     }
 }

@@ -282,12 +282,6 @@ impl<D: Disk> HistoryReader<D> {
         Screening { absent_through: Height(*retained.end()), doubtful }
     }
 
-    /// Has the disk fetch, all at once, what the searches for these ids will read first.
-    pub fn prefetch_ids(&self, payer: MemberId, ids: impl Iterator<Item = PaymentId>) {
-        let keys = keys_of(&Vec::from_iter(ids.map(|id| (payer, PaymentName::Id(id)))));
-        keys.into_iter().for_each(|key| self.shared.prefetch_id(key));
-    }
-
     /// The last height that is past retention and can have a payment id, or zero.
     pub fn ids_gone_through(&self) -> Height {
         self.shared.catalog.read().ids_gone_through()
