@@ -61,8 +61,10 @@ impl Venue {
         let replaced = ReplicaSet::from_iter(args.faults.iter().flat_map(|it| it.replaced()));
         cluster.plan_spares(replaced.iter())?;
         cluster.observer_cores = args.cluster.reader_cores.clone();
+        let homes = Vec::from_iter(cluster.ids().map(|id| cluster.replica_dir(id)));
+        crate::aged::fill_genesis(&homes, args.cluster.aged_ids)?;
         let directories = Vec::from_iter(cluster.ids().map(|id| cluster.data_dir(id)));
-        crate::aged::write_ids(&directories, args.cluster.aged_ids)?;
+        args.cluster.aged_index().write(&directories)?;
         match &one_site {
             Some(one_site) => one_site.start(&cluster).await?,
             None => cluster.start_all()?,

@@ -59,7 +59,8 @@ pub struct Report {
 /// Builds the history and measures it.
 pub fn run(args: &Args) -> Result<Report> {
     let directory = tempfile::Builder::new().prefix("kestrel-history").tempdir_in(&args.dir)?;
-    crate::aged::write_ids(&[directory.path().into()], args.aged_ids)?;
+    let aged = crate::aged::AgedIndex { ids: args.aged_ids, filter_mib: None, kept_in: None };
+    aged.write(&[directory.path().into()])?;
     let open = |options| History::open(RealDisk::new(directory.path())?, options);
     let mut source = Source::new(Workload::Offers, 3_000_000, 1);
     let mut ledger = Ledger::genesis(source.genesis(), Options::default())?;
