@@ -48,6 +48,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The header keeps its form](header-keeps-its-form.md) | New values of the whole ledger go into `Globals`, under the header's `state`, so that existing verifiers keep working. |
 | [History is given up only by name](history-by-name.md) | Every restore makes one survey, which only `--give-up-after` overrides. The floor passes only blocks that are verified or named, and the ledger itself shows that it has an archive. |
 | [An index of payment ids that does not slow with age](id-index.md) | Sorted slices on the disk, rewritten in turn, bound a new id at one read. They are derived from the segments' own indexes, and count only for the segments from which they were made. |
+| [Why an old ledger was slow, and who reads the index of ids](id-reads.md) | The 8 s of `aged` came from a throttled disk that seven replicas share, and not from the index. The seconds of `five-days` came from one thread that waited for each read. A prober now overlaps the reads, and never waits. |
 | [An id is new only if the ledger can show it](ids-new-only-if-shown.md) | A number no longer exempts an id from naming `since`. After a recovery, a plain height counts as at most the last that was kept, and a time reaches the gateway as a time. |
 | [Snapshots that cost by what changed](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |

@@ -1,6 +1,6 @@
 # An index of payment ids that does not slow with age
 
-**Status:** current.
+**Status:** current. [The prober](id-reads.md) now makes its reads.
 
 **Summary:** Sorted slices on the disk, rewritten in turn, bound a new id at one read. They are derived from the segments' own indexes, and count only for the segments from which they were made.
 
@@ -51,4 +51,3 @@ The roofline of a sweep is about 5 ns an entry, for two checksums and two copies
 - A whole rebuild goes through the pending tables, so it writes as much as the ledger's life did: about half an hour or more at 6.5 billion ids (calculated). Merging the segments' sorted tables directly would write each entry once.
 - The sweep and its sync run on the history's thread. The slowest append was 30 to 37 ms here, seals included.
 - The skip indexes still hold every id.
-- `--aged-ids` fills the files and the filters, but neither the ledger's table nor the pending tables.

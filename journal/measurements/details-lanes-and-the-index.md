@@ -1,6 +1,6 @@
 # Details, lanes and the index of ids, against 0.3.0
 
-**Summary:** The replicas take up to a tenth less CPU time, and every target is still missed. With 500 million older ids, the daily peak has a p99 of 8 to 11 s, which has not been traced.
+**Summary:** The replicas take up to a tenth less CPU time, and every target is still missed. With 500 million older ids, the daily peak has a p99 of 8 to 11 s, which was [traced later](../decisions/id-reads.md) to the shared disk.
 
 `e79a9a1c` and `207650b5` ran alternately, three times each, on an otherwise idle machine with 32 cores and no AVX-512 IFMA. Each has its own load generator. The second lacks [the last fix of the lanes](../decisions/member-lanes.md), `1dc33868`.
 No answer was wrong or missing. The runs are in their order, and steal is given in brackets where it was over 5%.
