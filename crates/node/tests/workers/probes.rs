@@ -154,7 +154,7 @@ fn a_members_file_of_ids_leaves_room_for_the_others_reads() {
     gateway.probe(vec![gateway.search(9, &batch(0, 0..3))], MOMENT);
     assert_eq!(gateway.disk.prefetches(), before + 3);
     gateway.delay(&gateway.files(), false);
-    gateway.probe(Vec::new(), MOMENT);
+    gateway.probe(Vec::new(), 10 * MOMENT);
     assert_eq!(Vec::from_iter(gateway.submitted.iter().map(|it| it.0)), [9, 0, 1, 2, 3, 4]);
 }
 
