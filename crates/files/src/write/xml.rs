@@ -17,6 +17,14 @@ use serde_json::Value;
 /// The most characters in an identifier.
 pub(super) const ID_CHARS_MAX: usize = 35;
 
+/// How a message is laid out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Layout {
+    Indented,
+    /// With no space between its elements.
+    Compact,
+}
+
 pub(super) struct Xml<W: Write>(Writer<W>);
 
 impl<W: Write> Xml<W> {
@@ -28,19 +36,22 @@ impl<W: Write> Xml<W> {
         body: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let id = format!("KESTREL-{}", created.as_nanosecond());
-        Self::message_with(out, names, &id, created, &Value::Null, body)
+        Self::message_with((out, Layout::Indented), names, &id, created, &Value::Null, body)
     }
 
     /// Likewise, with this `id` and with further elements in its `header`.
     pub(super) fn message_with(
-        out: W,
+        (out, layout): (W, Layout),
         [name, element]: [&str; 2],
         id: &str,
         created: Timestamp,
         header: &Value,
         body: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let mut xml = Self(Writer::new_with_indent(out, b' ', 1));
+        let mut xml = Self(match layout {
+            Layout::Indented => Writer::new_with_indent(out, b' ', 1),
+            Layout::Compact => Writer::new(out),
+        });
         let namespace = format!("urn:iso:std:iso:20022:tech:xsd:{name}");
         xml.0.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
         xml.0.write_event(Event::Start(
@@ -91,7 +102,8 @@ impl<W: Write> Xml<W> {
         let attributes =
             members.filter_map(|(name, it)| Some((name.strip_prefix('@')?, it.as_str()?)));
         self.0.write_event(Event::Start(BytesStart::new(name).with_attributes(attributes)))?;
-        match value.as_str().or(value["#text"].as_str()) {
+        let text = || value.as_object()?.iter().find(|(name, _)| *name == "#text")?.1.as_str();
+        match value.as_str().or_else(text) {
             Some(text) => self.text(&[], text)?,
             None => self.elements(value)?,
         }
@@ -118,11 +130,18 @@ impl<W: Write> Xml<W> {
 
 /// A member's text with `\uXXXX` for each character that XML cannot hold, or that would command a terminal.
 pub(super) fn printable(text: &str) -> String {
+    if is_printable_ascii(text) {
+        return text.into();
+    }
     escape_controls(text).replace('\u{fffe}', r"\ufffe").replace('\u{ffff}', r"\uffff")
 }
 
+pub(super) fn is_printable_ascii(text: &str) -> bool {
+    text.bytes().all(|it| matches!(it, b' '..=b'~'))
+}
+
 /// A member's text as an identifier, unless it is too long. Part of one would name something else.
-pub(super) fn identifier(text: &str) -> Option<String> {
+pub(crate) fn identifier(text: &str) -> Option<String> {
     Some(printable(text)).filter(|id| (1..=ID_CHARS_MAX).contains(&id.chars().count()))
 }
 
@@ -131,11 +150,11 @@ pub(super) fn time(of_ledger: kestrel_types::Timestamp) -> Result<Timestamp> {
 }
 
 /// The id as a UETR, which must be a UUID of version 4.
-pub(super) fn uetr(id: PaymentId) -> Option<String> {
+pub(crate) fn uetr(id: PaymentId) -> Option<String> {
     (PaymentId::from_random(id.0) == id).then(|| id.to_string())
 }
 
 /// The id without its hyphens, which fits the field of a reference.
-pub(super) fn unhyphenated(id: PaymentId) -> String {
+pub(crate) fn unhyphenated(id: PaymentId) -> String {
     id.to_string().replace('-', "")
 }
