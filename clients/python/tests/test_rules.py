@@ -22,6 +22,7 @@ class Network:
         self.now_ms, self.route = 0, Route(0.0, len(round_trips_ms), spread=0.5)
         self.round_trips_ms, self.latencies_ms = round_trips_ms, latencies_ms
         self.paused, self.dials = set[int](), list[tuple[int, int]]()
+        self.starved = set[int]()
         self.run(2000)
         self.say(self.gateway(), gateways=self.listing())
         self.run(3000)
@@ -40,6 +41,7 @@ class Network:
 
     def say(self, id: int, **fields: Any) -> None:
         response = SubmitResponse(credit=1, reconnect_spread_ms=1000, **fields)
+        response.is_slow = id in self.starved
         self.route.heard(self.now_ms / 1e3, self.route.replicas[id], response)
 
     def run(self, time_ms: int) -> None:
@@ -85,6 +87,39 @@ def test_a_gateway_that_is_only_slow_is_never_left() -> None:
     network.route.replicas[0].sent(network.now_ms / 1e3, 1)
     network.run(30_000)
     assert (network.gateway(), network.dials) == (0, [])
+
+
+def test_a_starved_gateway_is_left_with_its_batches_until_it_says_that_it_is_well() -> None:
+    network = Network([2, 10, 20])
+    network.route.replicas[0].sent(network.now_ms / 1e3, 1)
+    network.starved, network.round_trips_ms = {0}, [90, 10, 20]
+    network.run(51)
+    assert (network.gateway(), network.route.replicas[0].batches_owed) == (1, 0)
+    network.run(30_000)
+    assert (network.gateway(), network.open()) == (1, {0, 1, 2})
+    network.starved, network.round_trips_ms = set(), [2, 10, 20]
+    network.run(2100)
+    assert (network.gateway(), network.open()) == (0, {0, 1})
+
+
+def test_a_starved_gateway_keeps_its_batches_if_there_is_no_other() -> None:
+    network = Network([2])
+    network.route.replicas[0].sent(network.now_ms / 1e3, 1)
+    network.starved = {0}
+    network.run(3000)
+    assert (network.gateway(), network.route.replicas[0].batches_owed) == (0, 1)
+
+
+def test_a_spares_outdated_latencies_last_only_until_the_gateway_speaks_again() -> None:
+    network = Network([2, 10, 20], latencies_ms=[50, 50, 50])
+    told = [Gateway(replica=id, latency_us=1000 * ms) for id, ms in enumerate([90, 90, 10])]
+    network.say(0, gateways=told)
+    network.say(1, gateways=network.listing())
+    network.run(500)
+    assert network.gateway() == 0
+    network.say(0)
+    network.run(1000)
+    assert network.gateway() == 2
 
 
 def test_a_gateway_that_does_not_serve_is_left_at_once_and_trusted_again_after_a_second() -> None:

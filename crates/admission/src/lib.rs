@@ -15,6 +15,7 @@ mod refusal;
 mod session;
 mod signature;
 mod single_turn;
+mod starvation;
 
 pub use control::AdmissionControl;
 pub use demand::{Cost, Holder, Offer, Quota};

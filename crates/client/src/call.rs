@@ -270,7 +270,8 @@ impl Client {
             .find(|(id, _)| !round.tried.contains(id))
             .cloned();
         let needed = round.tried.len() + 1;
-        if needed > KEPT && (untried.is_some() || !round.met_overload) {
+        let has_none = untried.is_none() && round.tried.is_empty();
+        if has_none || needed > KEPT && (untried.is_some() || !round.met_overload) {
             self.0.shared.replicas_needed.fetch_max(needed, Ordering::Relaxed);
             self.nudge();
         }

@@ -154,8 +154,8 @@ impl Client {
         }))
     }
 
-    /// Waits until every replica that is up has been measured and the nearest chosen, which takes
-    /// about two seconds. Calls work without it.
+    /// Waits until every replica that could be the best has been measured and the best chosen, which takes
+    /// two or three seconds. Calls work without it.
     pub async fn ready(&self) -> Result<(), Error> {
         let (begun, mut routes) = (Instant::now(), self.0.routes.clone());
         let known = routes.wait_for(|Routes { view, .. }| view.settled || view.denial().is_some());

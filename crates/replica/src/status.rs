@@ -152,4 +152,7 @@ pub struct PeerStatus {
     pub final_height: Height,
     /// The least recent round trip to it.
     pub round_trip: Option<Duration>,
+    /// How long it last said that its threads keep work waiting, if it has been heard from lately.
+    #[serde(skip)]
+    pub lag: Option<Duration>,
 }

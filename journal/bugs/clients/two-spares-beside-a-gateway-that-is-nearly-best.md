@@ -1,6 +1,6 @@
 # A client kept two spares beside a gateway that was nearly the best
 
-**Status:** partly fixed. The Rust client still keeps the third connection.
+**Status:** fixed.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Rule D of `ledger.proto` asks for one spare. The extra connection costs a replic
 
 The Python client gives the gateway the same margin in both choices. Of 180 clients, none then kept three connections. Neither case was changed.
 
-The Rust client's `Route::reach` has the same fault, by its reading. No test on real processes counts that client's connections.
+The Rust client's `Route::reach` had the same fault, and has the same fix. Its test is `a_gateway_that_two_others_beat_only_slightly_keeps_one_spare`.
 
 ## Test
 

@@ -67,6 +67,10 @@ class Replica:
     # What the newest `gateways` said of it.
     latency_s: float = 0.0
     is_listed: bool = True
+    # Its own last word on the latencies, by id. It sends that only when it has changed.
+    told_latencies_s: dict[int, float] = field(default_factory=dict)
+    # Whether it last said that it is starved of CPU time.
+    is_slow: bool = False
     credit: int = 1
     send_interval_s: float = 0.0
     # Whether it can read a payment's details. None until its pong on this connection has said.
@@ -103,7 +107,7 @@ class Replica:
     def close(self, now: float, trouble: str | None) -> None:
         self.stream, self.trouble, self.quiet_since = Stream.CLOSED, trouble, now
         self.batches_owed, self.pinged_at, self.second_look_at = 0, None, None
-        self.takes_details = None
+        self.takes_details, self.is_slow = None, False
         if trouble:
             self.redial_pause_s = min(max(2 * self.redial_pause_s, REDIAL_MIN_S), REDIAL_MAX_S)
 
@@ -142,6 +146,8 @@ class Route:
         self._detector, self._spread = Detector(now), spread
         self.line = Line()
         self._reconnect_spread_s = 0.0
+        # The replica whose latencies it goes by.
+        self._told_by: Replica | None = None
         # When it last had both a gateway and a spare.
         self._whole_at = now
         # Until when reads need the nearest so many replicas.
@@ -180,6 +186,7 @@ class Route:
             self.line.on_reply(now)
         replica.quiet_since, replica.second_look_at, replica.is_listed = now, None, True
         replica.trouble = NOT_SERVING if response.not_serving else None
+        replica.is_slow = response.is_slow
         replica.batches_owed -= len(response.replies)
         replica.credit, replica.send_interval_s = response.credit, response.send_interval_us / 1e6
         self._reconnect_spread_s = response.reconnect_spread_ms / 1e3
@@ -194,13 +201,20 @@ class Route:
         if response.HasField("pong"):
             replica.takes_details = response.takes_details
         if response.HasField("pong") and replica.pinged_at is not None:
-            replica.round_trips.append(now - replica.pinged_at)
+            # A slow replica would otherwise come to seem far, and be given up for long.
+            if not replica.is_slow or len(replica.round_trips) < SAMPLES:
+                replica.round_trips.append(now - replica.pinged_at)
             replica.pinged_at, replica.measured_at = None, now
             replica.redial_pause_s, replica.hang_up_after_s = 0.0, HANG_UP_MIN_S
         if latencies := {one.replica: one.latency_us / 1e6 for one in response.gateways}:
+            replica.told_latencies_s = latencies
             for other in self.replicas:
                 other.is_listed = other.id in latencies
-                other.latency_s = latencies.get(other.id, other.latency_s)
+        # An idle spare seldom corrects its word, so the gateway's next response restores its own.
+        if latencies or (replica is self.gateway and replica is not self._told_by):
+            self._told_by = replica
+            for other in self.replicas:
+                other.latency_s = replica.told_latencies_s.get(other.id, other.latency_s)
 
     def poll(self, now: float) -> list[tuple[Replica, Action]]:
         """Brings the route up to date with the time, and says what to do."""
@@ -230,10 +244,10 @@ class Route:
     def _choose(self, now: float) -> None:
         """Moves to the best replica if the gateway is unusable or clearly worse."""
 
-        def rank(replica: Replica) -> tuple[bool, float, float]:
+        def rank(replica: Replica) -> tuple[bool, float, bool, float]:
             probation = replica.probation_since if now < replica.probation_until else -math.inf
             is_down = not replica.is_listed and replica is not self.gateway
-            return is_down, probation, self._cost(replica)
+            return is_down, probation, replica.is_slow, self._cost(replica)
 
         if self.gateway and not self.gateway.is_usable():
             self.gateway.probation_until = math.inf
@@ -258,7 +272,8 @@ class Route:
             if not can_wait or self._whole_at + self._reconnect_spread_s * self._spread <= now:
                 wanted.add(replica.id)
             is_up = replica.is_listed and replica.trouble in (None, CONNECTING)
-            if is_up and replica.round_trips and replica.probation_until <= now:
+            is_shunned = replica.is_slow or now < replica.probation_until
+            if is_up and replica.round_trips and not is_shunned:
                 sound.append(replica)
         if sum(replica.is_usable() for replica in sound[:KEPT]) == KEPT:
             self._whole_at = now
@@ -282,7 +297,8 @@ class Route:
                 replica.hang_up_after_s = min(2 * replica.hang_up_after_s, HANG_UP_MAX_S)
                 replica.close(now, "timed out")
                 return Action.HANG_UP
-        if replica.batches_owed and replica.trouble and self.gateway:
+        is_outrun = replica.is_slow and self.gateway and not self.gateway.is_slow
+        if replica.batches_owed and (replica.trouble or is_outrun) and self.gateway:
             # The silence runs on, so that the pong shows how long it lasted.
             replica.batches_owed, replica.pinged_at = 0, now
             return Action.REOPEN
@@ -293,7 +309,7 @@ class Route:
             replica.close(now, None)
             return Action.HANG_UP
         # One that does not serve will say when it does, unless its machine goes down meanwhile.
-        interval_s = REDIAL_MAX_S if replica.trouble else PING_INTERVAL_S
+        interval_s = REDIAL_MAX_S if replica.trouble or replica.is_slow else PING_INTERVAL_S
         if replica.measured_at + (interval_s if is_measured else SURVEY_PAUSE_S) <= now:
             replica.sent(now, 0)
             return Action.PING

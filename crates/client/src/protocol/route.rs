@@ -1,6 +1,6 @@
 //! Which replica to send to, and which connections to keep. No IO: time is passed in.
 //!
-//! The client first connects to every replica and measures its round trip a few times. After that
+//! The client first measures its round trip to each replica that [could be](scout) among its best. After that
 //! it keeps a warm spare and the usable replica through which a transfer takes least time, and keeps
 //! trying any that would be better. That is the nearest one, unless replicas are down.
 //!
@@ -13,6 +13,7 @@
 mod detector;
 mod line;
 mod replica;
+mod scout;
 
 use std::time::{Duration, Instant};
 
@@ -60,12 +61,16 @@ pub(crate) struct Route {
     last_spare: Option<ReplicaId>,
     /// Entry `n` says until when reads need the nearest `n + 1` replicas.
     needed_until: [Option<Instant>; REPLICAS_MAX],
+    /// Until when it dials only one replica, unless that answers or fails first.
+    scouting_until: Option<Instant>,
+    /// Whether it has ever been settled. Until then it has lost no connection that a whole crowd would replace.
+    has_settled: bool,
     /// How things stood at the last [`Route::take_changed`].
     shown: Shown,
 }
 
 /// The current replica, whether the route is settled, and each replica's state.
-type Shown = (Option<ReplicaId>, bool, [(u8, bool, Option<Trouble>); REPLICAS_MAX]);
+type Shown = (Option<ReplicaId>, bool, Vec<(ReplicaId, bool, Option<Trouble>)>);
 
 impl Route {
     /// A route over the replicas that are `allowed`, by id. `spread` is random in 0..1.
@@ -81,6 +86,8 @@ impl Route {
             short_since: None,
             last_spare: None,
             needed_until: [None; _],
+            scouting_until: Some(now + scout::SCOUTING_MAX),
+            has_settled: false,
             shown: Shown::default(),
         }
     }
@@ -129,18 +136,22 @@ impl Route {
         self.all().filter_map(|(id, replica)| Some((id, replica.trouble.clone()?))).collect()
     }
 
-    /// Whether there is a current replica, and every one that is up has been fully measured.
+    /// Whether there is a current replica, and every one that is up has been fully measured or is surely far.
     pub(crate) fn is_settled(&self) -> bool {
         self.current.is_some() && self.all().all(|(_, replica)| replica.is_known())
     }
 
     /// Whether anything that the accessors above tell has changed since the last call.
     pub(crate) fn take_changed(&mut self) -> bool {
-        let mut state: Shown = (self.current, self.is_settled(), Default::default());
-        for (shown, (id, replica)) in state.2.iter_mut().zip(self.all()) {
-            *shown = (id.0, replica.is_usable(), replica.trouble.clone());
+        let (current, is_settled, replicas) = &self.shown;
+        let now = || self.all().map(|(id, it)| (id, it.is_usable(), &it.trouble));
+        let is_same = (*current, *is_settled) == (self.current, self.is_settled())
+            && now().eq(replicas.iter().map(|(id, is_usable, trouble)| (*id, *is_usable, trouble)));
+        if !is_same {
+            let replicas = now().map(|(id, is_usable, trouble)| (id, is_usable, trouble.clone()));
+            self.shown = (self.current, self.is_settled(), replicas.collect());
         }
-        std::mem::replace(&mut self.shown, state) != self.shown
+        !is_same
     }
 
     /// Takes in what a response of replica `id` says of it and of the others.
@@ -148,6 +159,7 @@ impl Route {
         let replica = self.replicas[id.index()].as_mut().expect("only allowed replicas speak");
         replica.heard(now, !response.not_serving, &mut self.detector);
         replica.announced(now, Duration::from_millis(response.keep_alive_ms.into()));
+        replica.is_slow = response.is_slow;
         replica.credit = (response.credit as usize).max(1);
         if response.pong.is_some() {
             replica.takes_details = Some(response.takes_details);
@@ -167,6 +179,9 @@ impl Route {
             self.take_latencies(id);
         } else if self.overruled.take_if(|it| *it == id).is_some() && self.current == Some(id) {
             self.take_latencies(id);
+        }
+        if response.pong.is_some() || !response.gateways.is_empty() {
+            self.estimate_round_trips();
         }
     }
 
@@ -188,6 +203,7 @@ impl Route {
 
     /// A read needs connections to this many replicas, which is at least one.
     pub(crate) fn keep(&mut self, now: Instant, replicas: usize) {
+        self.hurry();
         self.needed_until[replicas.min(REPLICAS_MAX) - 1] = Some(now + KEPT_FOR_READS);
     }
 
@@ -210,7 +226,7 @@ impl Route {
         let is_stranded = stranded_at.is_some_and(|at| at <= now);
         let replace_at =
             self.short_since.map(|since| since + self.replace_within.mul_f64(self.spread));
-        let replace_at = replace_at.filter(|at| now < *at);
+        let replace_at = replace_at.filter(|at| now < *at && self.has_settled);
         wake = [wake, stranded_at.filter(|at| now < *at), replace_at].into_iter().flatten().min();
         let needed = |(count, until): (usize, Option<Instant>)| Some((count, until?));
         let needed = (1..).zip(self.needed_until).filter_map(needed);
@@ -225,9 +241,13 @@ impl Route {
         let pause = FALLBACK_REDIAL * if is_nearer_connecting { 2 } else { 1 };
         let turn = if is_stranded { self.fallback_turn(usual_reach, pause) } else { None };
         wake = wake.into_iter().chain(turn.map(|(_, at)| at).filter(|at| now < *at)).min();
+        let is_fast = self.current.map(|id| !self.replica(id).is_slow);
+        let scout = self.scout(now);
+        wake = wake.into_iter().chain(scout.map(|(_, until)| until)).min();
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
-            let Some(replica) = slot else { continue };
-            if self.current.is_some() && replica.abandon_if_unusable(now) {
+            let may_dial = scout.is_none_or(|(only, _)| only == id);
+            let Some(replica) = slot.as_mut().filter(|_| may_dial) else { continue };
+            if is_fast.is_some_and(|is_fast| replica.abandon_if_unfit(now, is_fast)) {
                 actions.push((id, Action::Reopen));
             }
             let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
@@ -251,6 +271,7 @@ impl Route {
                 Err(at) => wake = wake.into_iter().chain(at).min(),
             }
         }
+        self.has_settled = self.has_settled || self.is_settled();
         wake
     }
 
@@ -266,7 +287,7 @@ impl Route {
     /// The distance of the last replica that is `kept`. Those beyond it are not worth a connection:
     /// when a replica fails, its clients should not all shake hands with every other.
     fn reach(&self, now: Instant, kept: usize) -> Distance {
-        self.nth_nearest(kept, |replica| replica.is_promising(now) && !replica.is_on_probation())
+        self.nth_nearest(kept, |replica| replica.is_promising(now) && !replica.is_shunned())
     }
 
     /// The same before it fell short. Nearer replicas may have been down for long.
@@ -285,11 +306,13 @@ impl Route {
         Some((next, far().map(|(_, it)| it.dialled_at).max()? + gap))
     }
 
-    /// The distance of the `nth` nearest replica that `counts`, from one.
+    /// The distance of the `nth` nearest replica that `counts`, from one. The current one has the margin by which
+    /// it stays, or two that are only slightly better would both be kept beside it.
     fn nth_nearest(&self, nth: usize, counts: impl Fn(&Replica) -> bool) -> Distance {
         let nearest = &mut [FARTHEST; REPLICAS_MAX][..nth];
         for (id, replica) in self.all().filter(|(_, replica)| counts(replica)) {
-            nearest[nth - 1] = nearest[nth - 1].min((replica.cost(), id));
+            let margin = if self.current == Some(id) { BETTER_BY } else { Duration::ZERO };
+            nearest[nth - 1] = nearest[nth - 1].min((replica.cost().saturating_sub(margin), id));
             nearest.sort_unstable();
         }
         nearest[nth - 1]
@@ -301,8 +324,8 @@ impl Route {
         let best = usable.map(|(id, replica)| (replica.is_reported_down, replica.rank(), id)).min();
         if let Some(id) = self.current {
             let replica = self.replica(id);
-            let (probation, cost) = replica.rank();
-            let to_beat = (probation, cost.saturating_sub(BETTER_BY));
+            let (standing, cost) = replica.rank();
+            let to_beat = (standing, cost.saturating_sub(BETTER_BY));
             if !replica.is_usable() {
                 replica.let_down = true;
             } else if best.is_none_or(|(is_down, rank, _)| is_down || rank >= to_beat) {

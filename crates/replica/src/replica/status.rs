@@ -28,6 +28,7 @@ impl Replica {
             standing: peers.standing(id, now),
             final_height: peers.last_heartbeat(id).map_or(Height(0), |it| it.final_height),
             round_trip: peers.round_trip(id),
+            lag: peers.live_heartbeat(id, now).map(|it| it.lag),
         };
         let serves = |gateway| match peers.live_heartbeat(gateway, now) {
             Some(heartbeat) => heartbeat.is_serving && !peers.is_suspected(gateway, now),

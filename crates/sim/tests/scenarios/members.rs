@@ -324,6 +324,35 @@ fn members_leave_a_paused_gateway_within_half_a_second_even_after_a_false_alarm(
     );
 }
 
+/// Offers a load, and stops the replicas at these `sites` for 90 ms in every 100.
+fn starve(cluster: &mut Cluster, sites: std::ops::Range<usize>) {
+    cluster.offer(15_000);
+    if cluster.now.as_millis().is_multiple_of(100) {
+        sites.for_each(|site| cluster.pause(site, 90 * MS));
+    }
+}
+
+#[test]
+fn members_leave_a_gateway_that_is_starved_of_cpu_time_and_return_when_it_is_well() {
+    let mut cluster = warm(large(), 15_000);
+    let is_there = |it: &Payment| it.member % 7 == 2;
+    assert_within(p99_under(&mut cluster, 500 * MS, |it| starve(it, 2..3), |_| true), 0..=600);
+    // The site's floor is 85 ms, and 102 through the next gateway.
+    assert_within(p99_under(&mut cluster, 5000 * MS, |it| starve(it, 2..3), is_there), 102..=115);
+    // One that first left for silence may come back once before it is told.
+    assert!((MEMBERS / 7..2 * MEMBERS / 7).contains(&cluster.failovers()));
+    cluster.run(3500 * MS, |it| it.offer(15_000));
+    assert_within(p99_under(&mut cluster, 500 * MS, |it| it.offer(15_000), is_there), 85..=100);
+}
+
+#[test]
+fn members_stay_where_they_are_while_every_replica_is_starved() {
+    let mut cluster = warm(large(), 15_000);
+    cluster.run(7000 * MS, |it| starve(it, 0..7));
+    // The leader's own members take the first stalls for silence. Were slowness a reason, all would move.
+    assert!(cluster.failovers() <= MEMBERS / 5, "{}", cluster.failovers());
+}
+
 /// Members must leave a gateway that `fails` so that it still talks to them, but answers nothing.
 fn members_leave_a_gateway_that(fails: impl FnOnce(&mut Cluster)) {
     let mut cluster = warm(large(), 15_000);

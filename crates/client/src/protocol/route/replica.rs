@@ -3,7 +3,8 @@
 //!
 //! A replica is unusable when its connection breaks, when it says so itself, or when it owes an
 //! answer and falls silent. One that let the client down is on probation for a moment after it
-//! returns, so that a replica that flaps does not take the client along.
+//! returns, so that a replica that flaps does not take the client along. One that says that it is slow
+//! stays usable, but is the last choice.
 
 use std::{
     collections::VecDeque,
@@ -77,11 +78,15 @@ pub(super) enum Need {
 pub(crate) struct Replica {
     connection: Connection,
     pub(super) dialled_at: Instant,
+    /// It has been neither dialled nor bounded.
+    pub(super) is_untried: bool,
     /// `None` while it is usable, or is closed only for being far.
     pub(super) trouble: Option<Trouble>,
     round_trips: VecDeque<Duration>,
-    /// The least of those. Every poll reads it.
+    /// The least of those, or a [lower bound](super::scout) if there are none. Every poll reads it.
     round_trip: Duration,
+    /// Whether that is known at all.
+    is_placed: bool,
     /// The pings of its present survey that have been answered.
     surveyed: usize,
     /// When its last ping was answered.
@@ -100,6 +105,8 @@ pub(crate) struct Replica {
     pub(super) gateways: Vec<pb::Gateway>,
     /// Whether they say that it does not serve.
     pub(super) is_reported_down: bool,
+    /// Whether it last said that it is starved of CPU time.
+    pub(crate) is_slow: bool,
     /// How many transfers it last said may be unanswered there.
     pub(crate) credit: usize,
     /// Whether it can read details, once a pong on this connection has told.
@@ -122,9 +129,11 @@ impl Replica {
         Self {
             connection: Connection::Closed { since: now },
             dialled_at: now,
+            is_untried: true,
             trouble: Some(Trouble::Connecting),
             round_trips: VecDeque::new(),
             round_trip: Duration::ZERO,
+            is_placed: false,
             surveyed: 0,
             measured_at: now,
             pinged_at: None,
@@ -135,6 +144,7 @@ impl Replica {
             latency: Duration::ZERO,
             gateways: Vec::new(),
             is_reported_down: false,
+            is_slow: false,
             credit: 1,
             takes_details: None,
             keep_alive: KEEP_ALIVE,
@@ -153,14 +163,34 @@ impl Replica {
     }
 
     pub(super) fn is_sound(&self) -> bool {
-        self.is_usable() && !self.is_on_probation()
+        self.is_usable() && !self.is_shunned()
     }
 
-    pub(super) fn is_on_probation(&self) -> bool {
-        self.probation_until.is_some()
+    /// Whether others are preferred, however near it is.
+    pub(super) fn is_shunned(&self) -> bool {
+        self.is_slow || self.probation_until.is_some()
     }
 
-    /// Whether it has been fully measured, or found to be down.
+    /// Whether it has neither spoken nor failed yet.
+    pub(super) fn is_newcomer(&self) -> bool {
+        self.trouble == Some(Trouble::Connecting)
+    }
+
+    /// Takes `bound` for its round trip, unless that has been measured. It is then dialled only if it is wanted.
+    pub(super) fn estimate(&mut self, bound: Duration) {
+        if self.round_trips.is_empty() {
+            (self.round_trip, self.is_placed) = (bound, true);
+        }
+        if std::mem::take(&mut self.is_untried) {
+            (self.trouble, self.surveyed) = (None, SAMPLES);
+        }
+    }
+
+    pub(super) fn measured_round_trip(&self) -> Option<Duration> {
+        (!self.round_trips.is_empty()).then_some(self.round_trip)
+    }
+
+    /// Whether it has been fully measured, or found to be down or far.
     pub(super) fn is_known(&self) -> bool {
         match &self.trouble {
             None => self.surveyed >= SAMPLES,
@@ -174,7 +204,7 @@ impl Replica {
 
     /// Whether it is usable, or was well when last seen and can be expected to be usable shortly.
     pub(super) fn is_promising(&self, now: Instant) -> bool {
-        let is_prompt = !self.round_trips.is_empty() && now < self.dialled_at + WARMING_MAX;
+        let is_prompt = self.is_placed && now < self.dialled_at + WARMING_MAX;
         match (self.connection, &self.trouble) {
             (Connection::Open | Connection::Closed { .. }, None) => !self.is_reported_down,
             (_, None | Some(Trouble::Connecting)) => is_prompt,
@@ -186,7 +216,7 @@ impl Replica {
         self.owed > 0 || self.pinged_at.is_some()
     }
 
-    /// Zero until it is measured: for all that the client knows, it is the nearest.
+    /// Zero until it is measured or bounded: for all that the client knows, it is the nearest.
     pub(super) fn round_trip(&self) -> Duration {
         self.round_trip
     }
@@ -197,8 +227,8 @@ impl Replica {
     }
 
     /// Lower is better.
-    pub(super) fn rank(&self) -> (Option<Instant>, Duration) {
-        (self.probation_until.map(|_| self.probation_since), self.cost())
+    pub(super) fn rank(&self) -> ((Option<Instant>, bool), Duration) {
+        ((self.probation_until.map(|_| self.probation_since), self.is_slow), self.cost())
     }
 
     /// When it will have missed a keep-alive, if it owes any.
@@ -212,6 +242,7 @@ impl Replica {
             pings @ 1..SAMPLES => SURVEY_PAUSE * (1 << (pings - 1)),
             // It will say when it serves again, unless its machine goes down meanwhile.
             _ if self.trouble == Some(Trouble::NotServing) => REDIAL_MAX,
+            _ if self.is_slow => REDIAL_MAX,
             _ => PING_INTERVAL,
         };
         self.measured_at + pause
@@ -233,10 +264,10 @@ impl Replica {
         idle
     }
 
-    /// Notes that its stream is to be reopened, if it is unusable and owes batches. Its silence runs
-    /// on, so that the pong shows how long that lasted.
-    pub(super) fn abandon_if_unusable(&mut self, now: Instant) -> bool {
-        let is_due = self.owed > 0 && !self.is_usable();
+    /// Notes that its stream is to be reopened, if it owes batches and is unusable, or slow beside a
+    /// gateway that `is_fast`. Its silence runs on, so that the pong shows how long that lasted.
+    pub(super) fn abandon_if_unfit(&mut self, now: Instant, is_fast: bool) -> bool {
+        let is_due = self.owed > 0 && (!self.is_usable() || self.is_slow && is_fast);
         if is_due {
             (self.owed, self.pinged_at) = (0, Some(now));
         }
@@ -299,12 +330,15 @@ impl Replica {
 
     pub(crate) fn ponged(&mut self, now: Instant) {
         let Some(pinged_at) = self.pinged_at.take() else { return };
-        if self.round_trips.len() == SAMPLES {
-            self.round_trips.pop_front();
+        // A slow replica would otherwise come to seem far, and not be looked at again when it is well.
+        if !self.is_slow || self.round_trips.len() < SAMPLES {
+            if self.round_trips.len() == SAMPLES {
+                self.round_trips.pop_front();
+            }
+            self.round_trips.push_back(now - pinged_at);
         }
-        self.round_trips.push_back(now - pinged_at);
         self.round_trip = self.round_trips.iter().min().copied().unwrap_or_default();
-        self.surveyed = (self.surveyed + 1).min(SAMPLES);
+        (self.surveyed, self.is_placed) = ((self.surveyed + 1).min(SAMPLES), true);
         self.measured_at = now;
         self.redial_pause = Duration::ZERO;
     }
@@ -332,7 +366,7 @@ impl Replica {
 
     fn close(&mut self, now: Instant) {
         self.connection = Connection::Closed { since: now };
-        (self.owed, self.pinged_at, self.second_look_at) = (0, None, None);
+        (self.owed, self.pinged_at, self.second_look_at, self.is_slow) = (0, None, None, false);
     }
 
     /// Notices what time alone tells. Returns when to look again.
@@ -394,6 +428,8 @@ impl Replica {
                 };
                 due(since + pause.mul_f64(0.5 + spread / 2.0))?;
                 (self.connection, self.dialled_at) = (Connection::Opening, now);
+                (self.surveyed, self.is_untried) =
+                    (self.surveyed.min(self.round_trips.len()), false);
                 return Ok(Action::Dial);
             }
             Connection::Opening => self.dialled_at,

@@ -13,6 +13,8 @@ const CROWD_SPREAD_MS: u32 = 4_000;
 #[derive(Clone, Copy, PartialEq)]
 enum Health {
     Well,
+    /// It says that it is slow, and takes 90 ms more over a ping.
+    Starved,
     Paused,
     Dead,
     CutOff,
@@ -32,6 +34,9 @@ struct World {
     pings: usize,
     reconnect_spread_ms: u32,
     keep_alive_ms: u32,
+    /// Whether pongs tell the round trips between the replicas, which stand in a line with the client.
+    tells_round_trips: bool,
+    dials: usize,
 }
 
 impl World {
@@ -49,6 +54,8 @@ impl World {
             pings: 0,
             reconnect_spread_ms: 0,
             keep_alive_ms: 0,
+            tells_round_trips: false,
+            dials: 0,
         }
     }
 
@@ -81,7 +88,7 @@ impl World {
     /// The spare gives the latency through each replica that serves.
     fn report(&mut self, latencies_ms: [Option<u32>; 4]) {
         let gateway = |(replica, ms): (u32, Option<u32>)| {
-            Some(pb::Gateway { replica, latency_us: ms? * 1000 })
+            Some(pb::Gateway { replica, latency_us: ms? * 1000, round_trip_us: None })
         };
         let gateways = (0..).zip(latencies_ms).filter_map(gateway).collect();
         self.route.heard(self.now, SPARE, &pb::SubmitResponse { gateways, ..self.response() });
@@ -120,8 +127,18 @@ impl World {
             return false;
         }
         let pong = pong.then_some(0);
-        let response =
-            pb::SubmitResponse { not_serving: health != Health::Well, pong, ..self.response() };
+        let gateway = |(replica, ms): (u32, u64)| {
+            let round_trip_us = Some(1000 * ms.abs_diff(ROUND_TRIPS_MS[id.index()]) as u32);
+            pb::Gateway { replica, latency_us: 0, round_trip_us }
+        };
+        let gateways = (0..).zip(ROUND_TRIPS_MS).filter(|_| self.tells_round_trips).map(gateway);
+        let response = pb::SubmitResponse {
+            not_serving: health == Health::CutOff,
+            is_slow: health == Health::Starved,
+            gateways: gateways.collect(),
+            pong,
+            ..self.response()
+        };
         self.route.heard(now, id, &response);
         if self.answering && health == Health::Well {
             (0..std::mem::take(&mut self.owed[id.index()]))
@@ -131,7 +148,9 @@ impl World {
     }
 
     fn act(&mut self, id: ReplicaId, action: Action) {
-        let pong_at = self.now + Duration::from_millis(ROUND_TRIPS_MS[id.index()]);
+        let late_ms = if self.health[id.index()] == Health::Starved { 90 } else { 0 };
+        let pong_at = self.now + Duration::from_millis(ROUND_TRIPS_MS[id.index()] + late_ms);
+        self.dials += usize::from(action == Action::Dial);
         self.links[id.index()] = (action != Action::HangUp).then_some(Some(pong_at));
         match action {
             Action::Dial => self.route.replica(id).opened(self.now),
@@ -149,6 +168,75 @@ fn it_keeps_the_nearest_and_a_spare_and_is_quiet_when_idle() {
     world.pings = 0;
     world.run(60_000);
     assert_eq!(world.pings, 6);
+}
+
+#[test]
+fn it_dials_only_the_replicas_that_could_be_among_its_best_unless_it_has_work_at_once() {
+    // Seen from replica 0, which the first case begins with, the client could be beside replica 3.
+    for (spread, has_work, dials) in
+        [(0.1, false, 4), (0.3, false, 2), (0.6, false, 2), (0.9, false, 3), (0.9, true, 4)]
+    {
+        let mut world = World { tells_round_trips: true, ..World::new() };
+        (world.route.spread, world.reconnect_spread_ms) = (spread, CROWD_SPREAD_MS);
+        if has_work {
+            world.route.hurry();
+        }
+        world.run(2_500);
+        assert!(world.route.is_settled());
+        assert_eq!((world.route.current(), world.connected()), (Some(NEAREST), vec![1, 2]));
+        assert_eq!(world.dials, dials, "{spread}");
+    }
+}
+
+#[test]
+fn a_first_replica_that_does_not_serve_delays_the_others_only_while_it_is_silent() {
+    for (health, within_ms) in [(Health::Dead, 10), (Health::CutOff, 50), (Health::Paused, 1_510)] {
+        let mut world = World::new();
+        world.health[SPARE.index()] = health;
+        world.run(within_ms);
+        assert_eq!(world.route.current(), Some(NEAREST));
+    }
+}
+
+#[test]
+fn it_fails_over_to_replicas_that_it_has_never_measured() {
+    let mut world = World { tells_round_trips: true, ..World::new() };
+    world.run(3_000);
+    world.health[..3].fill(Health::Dead);
+    world.run(130);
+    assert_eq!(world.route.current(), Some(ReplicaId(3)));
+}
+
+#[test]
+fn a_gateway_that_two_others_beat_only_slightly_keeps_one_spare() {
+    let mut world = World::settled();
+    // With a 32nd of each round trip, these cost 119.9, 120.1, 119.3 and 123.8 ms.
+    world.report([Some(58), Some(118), Some(78), Some(0)]);
+    world.run(3_000);
+    assert_eq!((world.route.current(), world.connected()), (Some(NEAREST), vec![1, 2]));
+}
+
+#[test]
+fn it_leaves_a_starved_gateway_with_its_batches_until_that_says_that_it_is_well() {
+    let mut world = World::settled();
+    world.health[NEAREST.index()] = Health::Starved;
+    world.send();
+    world.run(50);
+    assert_eq!((world.route.current(), world.owed[NEAREST.index()]), (Some(SPARE), 0));
+    world.run(30_000);
+    assert_eq!((world.route.current(), world.connected()), (Some(SPARE), vec![0, 1, 2]));
+    world.health[NEAREST.index()] = Health::Well;
+    world.run(2_200);
+    assert_eq!((world.route.current(), world.connected()), (Some(NEAREST), vec![1, 2]));
+}
+
+#[test]
+fn a_starved_gateway_keeps_its_batches_if_there_is_no_other() {
+    let mut world = World::settled();
+    world.health = [Health::Dead, Health::Starved, Health::Dead, Health::Dead];
+    world.send();
+    world.run(3_000);
+    assert_eq!((world.route.current(), world.owed[NEAREST.index()]), (Some(NEAREST), 1));
 }
 
 #[test]
@@ -378,7 +466,11 @@ fn it_moves_to_the_replica_through_which_a_transfer_takes_least_time() {
 #[test]
 fn a_spares_outdated_latencies_last_only_until_the_current_replica_speaks_again() {
     let mut world = World::settled();
-    let gateway = |(replica, ms): (u32, u32)| pb::Gateway { replica, latency_us: ms * 1000 };
+    let gateway = |(replica, ms): (u32, u32)| pb::Gateway {
+        replica,
+        latency_us: ms * 1000,
+        round_trip_us: None,
+    };
     let gateways = (0..).zip([200, 200, 200, 10]).map(gateway).collect();
     world.route.heard(world.now, NEAREST, &pb::SubmitResponse { gateways, ..world.response() });
     world.report([Some(100), Some(100), Some(100), Some(200)]);
