@@ -1,78 +1,76 @@
 //! How much longer a gateway makes the send interval while a crowd's batches queue.
 //!
 //! Thousands of members send mostly batches of one, and each costs packets, a message and a signature on every
-//! replica. So the cluster's capacity depends on the interval, and a queue is a reason to lengthen it. The
-//! backoff grows by a factor towards twice the queueing delay. Once that is gone, the rate of messages that it
-//! allows rises by a constant, as a TCP window does (AIMD).
+//! replica. So the cluster's capacity depends on the interval. The backoff is a proportional-integral controller of
+//! the standing queue, as in PIE (RFC 8033). The proportional part drains a backlog, and ends with it. The integral
+//! finds the interval at which the queue stops growing.
+//!
+//! Each try of a shorter interval ends in a queue, which falls on the largest members. So the integral is held for a
+//! while before it leaks, and longer after each try that fails, unless the load has fallen.
 
 use std::time::Duration;
 
-use kestrel_api::{ORDINARY_INTERVAL_MAX, SEND_INTERVAL_MAX};
+/// A queue stands if it has lasted this many periods in a row, as in CoDel. The late answers of an election do not.
+const STANDING_PERIODS: usize = 4;
+/// A shorter one only waits for the next block.
+const QUEUE_MIN: Duration = Duration::from_millis(4);
+/// In a second the integral gains this many times a standing queue that grows. That of a stall only shrinks.
+const GAIN: f64 = 4.0;
+/// A longer queue counts as this plus a quarter of the integral, so that the backlog of a step does not wind it up.
+const COUNTED_QUEUE_MAX: Duration = Duration::from_millis(30);
+const HOLD_MIN: Duration = Duration::from_secs(8);
+const HOLD_MAX: Duration = Duration::from_secs(128);
+/// No more than this is held. At a longer interval, a try costs little beside the waiting that it may save.
+const HELD_MAX: Duration = Duration::from_millis(100);
+/// The load has fallen once it is this part of what made the queue.
+const RELIEF: f64 = 0.75;
+/// In a second the integral loses this part of itself: while the load lasts, and after it.
+const LEAKS: (f64, f64) = (0.25, 3.0);
+/// And this much besides, so that it ends.
+const LEAK_MIN: Duration = Duration::from_millis(4);
 
-/// The rates of change are for a period of this length.
-const STEP: Duration = Duration::from_millis(50);
-/// It begins low, so that the late answers after an election cost next to nothing.
-const INITIAL: Duration = Duration::from_millis(8);
-const GROWTH: f64 = 1.5;
-/// While the load lasts, each member may send this many more messages a second.
-const RATE_INCREASE: f64 = 0.08;
-/// Once it has gone, or the interval is ordinary, the backoff shrinks by this factor and this time.
-const DECAY: f64 = 0.97;
-const DECAY_MIN: Duration = Duration::from_millis(2);
-/// A batch that takes this much longer than the network's floor has queued.
-const QUEUED_AFTER: Duration = Duration::from_millis(75);
-/// Fewer active members send few enough messages at the ordinary interval.
-const MEMBERS_MIN: usize = 500;
-/// The median of fewer members' delays could be set by those that do not read their responses.
-const SAMPLES_MIN: usize = 16;
-/// The fair queue lets small batches pass, so only the largest members may wait while those use up the
-/// capacity. But one member's flood looks the same. So that counts only above this many messages a second.
-const CROWDED_MESSAGES_PER_SECOND: f64 = 10_000.0;
-/// Fewer messages than this would save nothing more.
-const MESSAGES_PER_SECOND_MIN: f64 = 3000.0;
-
-/// What a gateway has seen in one period.
 #[derive(Default)]
-pub(crate) struct Period {
-    pub(crate) length: Duration,
-    /// The members that have sent anything lately.
-    pub(crate) members: usize,
-    /// No member counts for more than one in each [`STEP`].
-    pub(crate) messages: f64,
-    /// For each member that had a reply, the least time that one took beyond the network's floor.
-    pub(crate) delays: Vec<Duration>,
-    /// The same for the oldest batch that is not final.
-    pub(crate) oldest: Duration,
+pub(crate) struct Backoff {
+    /// The queue in each of the last periods, the newest first.
+    queues: [Duration; STANDING_PERIODS],
+    integral: Duration,
+    /// How long ago the queue last grew, and at what load.
+    calm_for: Duration,
+    load: f64,
+    hold: Duration,
 }
 
-impl Period {
-    pub(crate) fn count(&mut self, batches: u32) {
-        self.messages += f64::from(batches).min(self.length.div_duration_f64(STEP));
+impl Backoff {
+    /// The backoff after a period of this `length` with this `queue`, but not over `most`. The `load` is in messages
+    /// a second, and zero if fewer of them would save little.
+    pub(crate) fn next(
+        &mut self,
+        length: Duration,
+        (queue, load): (Duration, f64),
+        most: Duration,
+    ) -> Duration {
+        self.queues.rotate_right(1);
+        self.queues[0] = queue;
+        let standing = self.queues.into_iter().min().unwrap_or_default().saturating_sub(QUEUE_MIN);
+        let seconds = length.as_secs_f64();
+        if !standing.is_zero() && queue >= self.queues[STANDING_PERIODS - 1] {
+            if self.calm_for >= self.hold {
+                let has_failed = !self.integral.is_zero();
+                self.hold = if has_failed { (4 * self.hold).min(HOLD_MAX) } else { HOLD_MIN };
+            }
+            let counted = standing.min(COUNTED_QUEUE_MAX + self.integral / 4);
+            self.integral += counted.mul_f64(GAIN * seconds);
+            (self.calm_for, self.load) = (Duration::ZERO, load);
+        } else if standing.is_zero() {
+            self.calm_for += length;
+            let is_relieved = load <= RELIEF * self.load;
+            let is_held = !is_relieved && self.calm_for < self.hold;
+            let held = if is_held { self.integral.min(HELD_MAX) } else { Duration::ZERO };
+            let kept = (-seconds * if is_relieved { LEAKS.1 } else { LEAKS.0 }).exp();
+            let kept = self.integral.mul_f64(kept).saturating_sub(LEAK_MIN.mul_f64(seconds));
+            self.integral = kept.max(held);
+        }
+        self.integral = self.integral.min(most);
+        (standing + self.integral).min(most)
     }
-}
-
-/// The backoff after a period, in which the send interval was at least `ordinary`.
-pub(crate) fn next(backoff: Duration, ordinary: Duration, period: Period) -> Duration {
-    let Period { length, members, messages, mut delays, oldest } = period;
-    let (steps, middle) = (length.div_duration_f64(STEP), delays.len() / 2);
-    let median = (delays.len() >= SAMPLES_MIN).then(|| *delays.select_nth_unstable(middle).1);
-    let is_crowded = messages > CROWDED_MESSAGES_PER_SECOND * length.as_secs_f64();
-    // An old batch shows a queue only while others are answered. In an election it shows none.
-    let delay = median.map(|median| if is_crowded { median.max(oldest) } else { median });
-    let target = match delay {
-        _ if members < MEMBERS_MIN => Duration::ZERO,
-        Some(delay) if delay > QUEUED_AFTER => (2 * delay)
-            .min(Duration::from_secs_f64(members as f64 / MESSAGES_PER_SECOND_MIN))
-            .min(SEND_INTERVAL_MAX),
-        // Nothing is answered, which says neither that the interval is too short nor that it is too long.
-        None if oldest > QUEUED_AFTER => backoff,
-        _ => Duration::ZERO,
-    };
-    let highest = backoff.max(INITIAL).mul_f64(GROWTH.powf(steps.min(3.0)));
-    let lowest = if ordinary.is_zero() || backoff <= ORDINARY_INTERVAL_MAX {
-        backoff.mul_f64(DECAY.powf(steps)).saturating_sub(DECAY_MIN.mul_f64(steps))
-    } else {
-        backoff.div_f64(1.0 + RATE_INCREASE * steps * backoff.as_secs_f64())
-    };
-    target.clamp(lowest, highest)
 }

@@ -9,6 +9,7 @@ mod backoff;
 mod control;
 mod demand;
 mod drain;
+mod interval;
 mod member;
 mod overdraft;
 mod refusal;

@@ -3,6 +3,10 @@
 //! Holding a request back saves a message only if another joins it meanwhile. So a client lingers
 //! only while requests keep coming faster than one for each linger, or when its replica asks.
 //!
+//! The replica's send interval runs from a message's first request, and not from the message before. No request waits
+//! longer for that, and it makes up to a third fewer messages. As in Nagle's algorithm, an ordinary interval holds
+//! back only a request that came while another was unanswered, so a caller that pays one by one loses nothing.
+//!
 //! It also lingers while its own batches queue in the cluster. A batch costs every replica far more than a
 //! request in it, so small ones would lower the capacity just when that is short, and keep the queue long.
 
@@ -29,7 +33,8 @@ pub(crate) struct Linger {
     /// When the last message left, and whether it was small.
     sent_at: Option<Instant>,
     was_small: bool,
-    /// How long the last reply took.
+    /// When the last reply came, and how long it took.
+    pub(crate) replied_at: Instant,
     pub(crate) last_wait: Duration,
 }
 
@@ -42,6 +47,7 @@ impl Linger {
             until: now,
             sent_at: None,
             was_small: false,
+            replied_at: now,
             last_wait: Duration::ZERO,
         }
     }
@@ -58,10 +64,15 @@ impl Linger {
         self.until.max(sent_at + (wait.saturating_sub(LATE_AFTER) / 2).min(BACKOFF_MAX))
     }
 
-    /// No message leaves before this unless it is full, if the replica asks for more than the ordinary interval.
-    pub(crate) fn overloaded_until(&self) -> Option<Instant> {
-        let sent_at = self.sent_at.filter(|_| self.send_interval > ORDINARY_INTERVAL_MAX)?;
-        Some(sent_at + self.send_interval)
+    /// Whether the replica asks for more than a full message need wait.
+    pub(crate) fn is_long(&self) -> bool {
+        self.send_interval > ORDINARY_INTERVAL_MAX
+    }
+
+    /// A message whose `first` request came then waits until this, unless it is full. The replica `owes` a reply.
+    pub(crate) fn fills_until(&self, first: Instant, owes: bool) -> Instant {
+        let is_held = self.is_long() || owes || first < self.replied_at;
+        if is_held { first + self.send_interval } else { first }
     }
 
     pub(crate) fn sent(&mut self, now: Instant, requests: usize) {
@@ -97,6 +108,18 @@ mod tests {
             linger.send_interval = ms(asked_ms);
             linger.sent(now, requests);
             assert_eq!(linger.until(None) - now, ms(wait_ms), "{requests} after {after_ms} ms");
+        }
+    }
+
+    #[test]
+    fn an_ordinary_interval_holds_back_only_a_request_that_came_while_another_was_unanswered() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        for (asked_ms, owes, replied_ms, wait_ms) in
+            [(20, false, 0, 0), (20, true, 0, 20), (20, false, 105, 20), (90, false, 0, 90)]
+        {
+            let (mut linger, first) = (Linger::new(start, ms(1)), start + ms(100));
+            (linger.send_interval, linger.replied_at) = (ms(asked_ms), start + ms(replied_ms));
+            assert_eq!(linger.fills_until(first, owes) - first, ms(wait_ms));
         }
     }
 
