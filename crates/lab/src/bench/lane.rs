@@ -41,7 +41,9 @@ pub(super) struct Plan {
     /// All its members, whichever client they use.
     pub(super) members: HashSet<MemberId>,
     pub(super) lean: VecDeque<(Desk, Arc<Parts>, MemberKey)>,
+    /// How many may be connecting at once, and how many of those may be shaking hands.
     pub(super) connecting_max: usize,
+    pub(super) dialling_max: usize,
     /// While it is busy, it takes a turn this often. So rows and answers are late by up to this, and never early.
     pub(super) tick: Duration,
     /// Where handshakes run.
@@ -85,6 +87,7 @@ impl Lane {
             runtime: plan.runtime.clone(),
             seat: 0,
             reactions: BTreeMap::new(),
+            prompt_reactions: Vec::new(),
             scratch: vec![0; 64 << 10],
         };
         let run = move || {
@@ -122,6 +125,8 @@ struct Surroundings {
     seat: usize,
     /// By their time, their seat and their tag.
     reactions: BTreeMap<(u64, usize, u64), Outgoing>,
+    /// Those that were due when they were made, which most are, with their seats.
+    prompt_reactions: Vec<(usize, Outgoing)>,
     scratch: Vec<u8>,
 }
 
@@ -147,8 +152,11 @@ impl Host for Surroundings {
         self.poll.registry().register(socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    fn submit_at(&mut self, due_us: u64, outgoing: Outgoing) {
-        self.reactions.insert((due_us, self.seat, outgoing.tag), outgoing);
+    fn submit_at(&mut self, due_us: Option<u64>, outgoing: Outgoing) {
+        match due_us {
+            Some(due_us) => _ = self.reactions.insert((due_us, self.seat, outgoing.tag), outgoing),
+            None => self.prompt_reactions.push((self.seat, outgoing)),
+        }
     }
 
     fn scratch(&mut self) -> &mut [u8] {
@@ -272,7 +280,10 @@ impl Worker {
     fn connect_more(&mut self, plan: &mut Plan) -> Option<Result<()>> {
         let now = Instant::now();
         self.connecting.retain(|(seat, _)| !self.seats[*seat].client.is_ready());
-        while self.connecting.len() < plan.connecting_max
+        let dialling = self.connecting.iter().filter(|it| self.seats[it.0].client.is_dialling());
+        let room = plan.dialling_max.saturating_sub(dialling.count());
+        let connecting_max = plan.connecting_max.min(self.connecting.len() + room);
+        while self.connecting.len() < connecting_max
             && let Some((desk, parts, key)) = plan.lean.pop_front()
         {
             let (seat, client) = (self.seats.len(), Lean::new(desk.clone(), parts, &key, now));
@@ -321,6 +332,9 @@ impl Worker {
     /// Likewise for reactions.
     fn react(&mut self, tally: &Tally) -> Option<u64> {
         let now = Instant::now();
+        for (seat, outgoing) in std::mem::take(&mut self.surroundings.prompt_reactions) {
+            self.submit(now, seat, outgoing);
+        }
         loop {
             let first = self.surroundings.reactions.first_entry()?;
             let &(due_us, seat, _) = first.key();

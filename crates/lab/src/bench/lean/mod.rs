@@ -52,8 +52,8 @@ pub(super) trait Host {
     /// Has [`Lean::on_ready`] called for the socket.
     fn watch(&self, id: ReplicaId, socket: &mut mio::net::TcpStream) -> io::Result<()>;
 
-    /// Has a request submitted at this time of the run, which may have come.
-    fn submit_at(&mut self, due_us: u64, outgoing: Outgoing);
+    /// Has a request submitted at this time of the run, or else in this turn.
+    fn submit_at(&mut self, due_us: Option<u64>, outgoing: Outgoing);
 
     fn scratch(&mut self) -> &mut [u8];
 }
@@ -120,6 +120,12 @@ impl Lean {
     /// Whether it has chosen its replica, and knows where its feed starts.
     pub(super) fn is_ready(&self) -> bool {
         self.view.settled && self.feed.as_ref().is_none_or(|feed| feed.cursor.is_some())
+    }
+
+    /// Whether it has yet to make the handshakes that it needs.
+    pub(super) fn is_dialling(&self) -> bool {
+        let is_dialling = |it: &Option<_>| matches!(it, Some(Connection::Dialling { .. }));
+        self.view.usable.is_empty() || self.connections.iter().any(is_dialling)
     }
 
     pub(super) fn view(&self) -> &View {
@@ -204,7 +210,9 @@ impl Lean {
         match FeedPage::from_wire(page) {
             Ok((page, next)) => {
                 (feed.cursor, feed.doubt_at) = (Some(next), now + DOUBT_AFTER);
-                self.desk.read(&page.events, now_us, |due_us, it| host.submit_at(due_us, it));
+                self.desk.read(&page.events, now_us, |due_us, reaction| {
+                    host.submit_at(Some(due_us).filter(|it| *it > now_us), reaction);
+                });
             }
             Err(error) => self.desk.tally.note_error(&error),
         }
