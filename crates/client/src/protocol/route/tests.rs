@@ -172,9 +172,9 @@ fn it_keeps_the_nearest_and_a_spare_and_is_quiet_when_idle() {
 
 #[test]
 fn it_dials_only_the_replicas_that_could_be_among_its_best_unless_it_has_work_at_once() {
-    // Seen from replica 0, which the first case begins with, the client could be beside replica 3.
+    // A round trip leaves open on which side of that replica the client is, which can cost a dial.
     for (spread, has_work, dials) in
-        [(0.1, false, 4), (0.3, false, 2), (0.6, false, 2), (0.9, false, 3), (0.9, true, 4)]
+        [(0.1, false, 4), (0.3, false, 2), (0.6, false, 3), (0.9, false, 3), (0.9, true, 4)]
     {
         let mut world = World { tells_round_trips: true, ..World::new() };
         (world.route.spread, world.reconnect_spread_ms) = (spread, CROWD_SPREAD_MS);
