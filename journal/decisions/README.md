@@ -25,6 +25,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [What a client may conclude](client-errors.md) | A name that a retired logbook lacks is unknown, and never unpaid. A read connects to more replicas until one can answer. |
 | [A monotonic clock that jumps ahead](clock-jumps.md) | A replica that sees a gap of over a second in its own clock stamps and reports no time until a majority's clocks show the same gap. If they do not, it forgets what it has counted. |
 | [Coming back with a large ledger](coming-back.md) | A fetch goes to the disk and replaces the state only afterwards, a start reads its log a run at a time, and a catch-up pulls from several peers within a budget. A snapshot from elsewhere counts only with a certified seal. |
+| [The connector](connector.md) | The connector keeps no state, and makes a file's ids and claims from facts that it reads once. A message takes two trips through the ledger, since its claims must hold before it pays, and JSON takes one. |
 | [A required core, and how a client abandons batches](contract.md) | Five rules are required and the rest are options. Cancelling a stream abandons its batches, and nothing is looked up for them. |
 | [A pure core and four workers](core-and-workers.md) | A pure state machine and four workers with first-in, first-out queues, so that the simulator runs production's code. |
 | [A crowd under overload](crowds.md) | The send interval follows the queue up to 500 ms, a crowded gateway announces longer pauses between keep-alives, and near gateways spend their spare time on fewer signatures. |
@@ -73,6 +74,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A file's name stands for one list of rows](names-of-files.md) | Every file has a name, which a claim binds to its rows. Any change but added rows sends nothing, and files are never compared with each other. |
 | [What one member can do to the others](neighbours.md) | A block releases 256 expired holds of each member, whose requests wait for the rest. A member has 16 reads at a time in front of the blocks. |
 | [Headers carry no accumulator](no-accumulator.md) | The chain of headers up to the next certificate, and no accumulator. |
+| [Notices](notices.md) | A notice takes the same evidence as a return, so only a payment's two members can send one about it. Its event fits the existing row, and the API gives notices and closes in lists of their own, to readers that ask. |
 | [Observers](observers.md) | An observer is a catch-up that never ends. It asks for everything that it gets, and learns how recent it is from surveys that a current peer confirms. So it needs no new way to move blocks, and no voter waits for it. |
 | [Offers that the payee accepts](offers.md) | The offer's row is all that makes an answer count. A repeated answer is resolved from the history. |
 | [Old archives, other buckets, and a machine's limits](old-archives.md) | Each time limit covers a step of fixed size, each caller lists only the part of the archive that it needs, and the scrub keeps a position in each copy. The layout of blocks and snapshots is unchanged. |
