@@ -9,12 +9,14 @@ mod backoff;
 mod control;
 mod demand;
 mod drain;
+mod interval;
 mod member;
 mod overdraft;
 mod refusal;
 mod session;
 mod signature;
 mod single_turn;
+mod starvation;
 
 pub use control::AdmissionControl;
 pub use demand::{Cost, Holder, Offer, Quota};
