@@ -60,6 +60,11 @@ impl Gate {
         polled
     }
 
+    /// Lets the next poll through, and wakes whoever made the last.
+    pub fn waker(&self) -> &Waker {
+        &self.waker
+    }
+
     /// Lets the next poll through, and wakes nobody.
     pub fn open(&self) {
         self.bell.has_rung.store(true, SeqCst);

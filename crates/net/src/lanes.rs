@@ -58,6 +58,11 @@ impl Lanes {
         Ok((owned, Arc::new(Self { runtimes, in_use: AtomicUsize::new(1), beat })))
     }
 
+    /// One for each lane, in use or not.
+    pub fn runtimes(&self) -> &[Handle] {
+        &self.runtimes
+    }
+
     /// The seat with this number, which any number of tasks may share.
     pub fn seat(self: &Arc<Self>, number: usize) -> Seat {
         Seat { lanes: self.clone(), number }
@@ -94,7 +99,8 @@ fn choose(in_use: usize, busy: &[f64], calm_periods: &mut u32) -> usize {
 }
 
 impl Seat {
-    fn lane(&self) -> usize {
+    /// The position of its present lane among the [runtimes](Lanes::runtimes).
+    pub fn lane(&self) -> usize {
         self.number % self.lanes.in_use.load(Relaxed)
     }
 

@@ -1,5 +1,6 @@
 //! The gRPC skin over the [`Service`], with health and reflection.
 
+mod handover;
 mod submit_codec;
 
 use std::sync::Arc;
@@ -9,15 +10,11 @@ use axum::{
     extract::State,
     middleware::{self, Next},
     response::Response as HttpResponse,
-    routing::{any, any_service},
+    routing::any_service,
 };
-use futures_util::{
-    StreamExt, TryStreamExt,
-    future::BoxFuture,
-    stream::{self, BoxStream},
-};
+use futures_util::stream::{self, Empty};
 use kestrel_api::{
-    DESCRIPTORS, Problem, ProblemCode, REQUEST_BYTES_MAX, TOKEN_HEADER,
+    DESCRIPTORS, Problem, TOKEN_HEADER,
     pb::{
         self,
         ledger_server::{self, Ledger, LedgerServer},
@@ -25,13 +22,13 @@ use kestrel_api::{
     },
 };
 use kestrel_types::MemberKey;
-use tonic::{
-    Request, Response, Status, Streaming,
-    server::{NamedService, StreamingService},
-};
+use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use self::submit_codec::SubmitCodec;
+pub(crate) use self::{
+    handover::{Handover, Opened},
+    submit_codec::decode_submit,
+};
 use crate::{
     http::{read_body, too_long},
     service::{BATCH_BYTES_MAX, CALL_BYTES_MAX, Service, bearer},
@@ -60,7 +57,6 @@ pub(crate) fn routes(service: &Arc<Service>) -> Router {
     let v1alpha = reflection().build_v1alpha().expect(sound);
 
     Router::new()
-        .route("/kestrel.v1.Ledger/Submit", any(submit_stream).with_state(grpc.clone()))
         .route("/kestrel.v1.Ledger/SubmitBatch", reserved(BATCH_BYTES_MAX))
         .route("/kestrel.v1.Ledger/SubmitTransfer", reserved(CALL_BYTES_MAX))
         .route_service("/kestrel.v1.Ledger/{call}", ledger(CALL_BYTES_MAX))
@@ -72,25 +68,6 @@ pub(crate) fn routes(service: &Arc<Service>) -> Router {
 
 fn path_of<S: NamedService>(_: &S) -> String {
     format!("/{}/{{call}}", S::NAME)
-}
-
-async fn submit_stream(
-    State(grpc): State<Grpc>,
-    request: axum::extract::Request,
-) -> HttpResponse<tonic::body::Body> {
-    let server = tonic::server::Grpc::new(SubmitCodec);
-    server.max_decoding_message_size(REQUEST_BYTES_MAX).streaming(grpc, request).await
-}
-
-impl StreamingService<pb::SubmitRequest> for Grpc {
-    type Response = pb::SubmitResponse;
-    type ResponseStream = Replies<pb::SubmitResponse>;
-    type Future = BoxFuture<'static, Reply<Self::ResponseStream>>;
-
-    fn call(&mut self, request: Request<Streaming<pb::SubmitRequest>>) -> Self::Future {
-        let grpc = self.clone();
-        Box::pin(async move { grpc.submit(request).await })
-    }
 }
 
 /// tonic would decode a batch and then wait for the body to end, which a caller can put off while
@@ -147,7 +124,8 @@ impl Grpc {
 }
 
 type Reply<T> = Result<Response<T>, Status>;
-type Replies<T> = BoxStream<'static, Result<T, Status>>;
+/// The port sends a stream's messages: see [`Handover`].
+type Replies<T> = Empty<Result<T, Status>>;
 
 fn open<T>(request: Request<T>) -> Result<(MemberKey, T), Problem> {
     let (metadata, _, message) = request.into_parts();
@@ -234,29 +212,18 @@ serve! {
         &self,
         request: Request<Streaming<pb::SubmitRequest>>,
     ) -> Reply<Self::SubmitStream> {
-        let meter = request.extensions().get().cloned();
+        let handover = Handover::of(&request);
         let obeys_keep_alive = request.metadata().contains_key(kestrel_api::KEEP_ALIVE_HEADER);
-        let (key, inbound) = open(request)?;
-        let inbound = inbound.map_err(|error| {
-            let invalid = || Problem::new(ProblemCode::Invalid, error.message());
-            Problem::from_status(&error).unwrap_or_else(invalid)
-        });
-        let session = self.0.submit(&key, inbound, meter, obeys_keep_alive).await?;
-        let responses = stream::unfold(Box::new(session), |mut session| async {
-            Some((session.next().await?.map_err(Status::from), session))
-        });
-        Ok(Response::new(responses.boxed()))
+        let ((key, _), handover) = (open(request)?, handover?);
+        let (lease, lane) = (handover.meter.lease(0), handover.lane.clone());
+        handover.put(Opened::Submit(self.0.submit(&key, obeys_keep_alive, lease, lane).await?.into()));
+        Ok(Response::new(stream::empty()))
     }
 
     async fn feed(&self, request: Request<pb::FeedRequest>) -> Reply<Self::FeedStream> {
+        let handover = Handover::of(&request);
         let (key, request) = open(request)?;
-        let pages = stream::try_unfold(self.0.feed(&key, request).await?, |mut feed| async {
-            // tonic asks for the next page before it hands over the last, which may then wait for its
-            // reader. A page that had begun would not be polled meanwhile, and would keep its
-            // member's turn at the history. So tonic is first made to hand over what it has.
-            tokio::task::yield_now().await;
-            Ok(Some((feed.page().await?, feed)))
-        });
-        Ok(Response::new(pages.boxed()))
+        handover?.put(Opened::Feed(self.0.feed(&key, request).await?.into()));
+        Ok(Response::new(stream::empty()))
     }
 }

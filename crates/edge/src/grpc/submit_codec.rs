@@ -1,18 +1,12 @@
-//! The codec of the `Submit` stream, which counts a message's parts before it decodes them.
+//! Counts the parts of a message of batches before it is decoded.
 //!
 //! An empty batch or request takes two bytes on the wire, and over fifty times that in memory.
 
-use bytes::Buf;
 use kestrel_api::{Problem, ProblemCode, STREAM_BATCHES_MAX, pb};
 use prost::{
     Message,
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
-use tonic::{
-    Status,
-    codec::{Codec, DecodeBuf, Decoder},
-};
-use tonic_prost::ProstEncoder;
 
 /// The number of `SubmitRequest.batches`.
 const BATCHES_FIELD: u32 = 1;
@@ -33,34 +27,11 @@ const LINKED_FIELD: u32 = 3;
 const TRANSFERS_FIELD: u32 = 1;
 const SIGNATURES_FIELD: u32 = 2;
 
-pub(super) struct SubmitCodec;
-
-impl Codec for SubmitCodec {
-    type Encode = pb::SubmitResponse;
-    type Decode = pb::SubmitRequest;
-    type Encoder = ProstEncoder<pb::SubmitResponse>;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::default()
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self
-    }
-}
-
-impl Decoder for SubmitCodec {
-    type Item = pb::SubmitRequest;
-    type Error = Status;
-
-    fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Self::Item>, Status> {
-        check_message(message.chunk())?;
-        // From a slice, because the buffer would update itself after every number.
-        let decoded = pb::SubmitRequest::decode(message.chunk());
-        message.advance(message.remaining());
-        decoded.map(Some).map_err(|error| Status::internal(error.to_string()))
-    }
+/// Decodes a message of the `Submit` stream.
+pub(crate) fn decode_submit(message: &[u8]) -> Result<pb::SubmitRequest, Problem> {
+    check_message(message)?;
+    let invalid = |error: prost::DecodeError| Problem::new(ProblemCode::Invalid, error.to_string());
+    pb::SubmitRequest::decode(message).map_err(invalid)
 }
 
 fn check_message(message: &[u8]) -> Result<(), Problem> {

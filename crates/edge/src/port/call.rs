@@ -31,6 +31,7 @@ use tower::ServiceExt;
 use super::{
     connection::{Connection, ENDED_CALL_BYTES},
     head,
+    lane::Lane,
     upload::{Framing, Upload},
 };
 use crate::http::Rejection;
@@ -56,6 +57,7 @@ pub(super) struct Api {
     routes: Router,
     reading: Handle,
     strangers: Handle,
+    pub(super) lanes: Arc<[Lane]>,
     large_decodes: Semaphore,
 }
 
@@ -103,8 +105,13 @@ pub(super) struct Chunk {
 }
 
 impl Api {
-    pub(super) fn new(routes: Router, reading: Handle, strangers: Handle) -> Self {
-        Self { routes, reading, strangers, large_decodes: Semaphore::new(LARGE_DECODES_MAX) }
+    pub(super) fn new(
+        routes: Router,
+        reading: Handle,
+        strangers: Handle,
+        lanes: Arc<[Lane]>,
+    ) -> Self {
+        Self { routes, reading, strangers, lanes, large_decodes: Semaphore::new(LARGE_DECODES_MAX) }
     }
 }
 
@@ -165,17 +172,24 @@ impl Call {
         in_turns(work, turn, run).await
     }
 
-    pub(super) async fn respond<B>(&self, mut head: Parts, body: B) -> Response
+    /// Whether the call's next poll would decode a large message.
+    pub(super) fn is_large_due(&self) -> bool {
+        self.is_large_due.load(Relaxed)
+    }
+
+    pub(super) fn upload<B>(&self, body: B, is_stream: bool) -> Upload<B> {
+        let (framing, is_large_due) = (Framing::new(is_stream), self.is_large_due.clone());
+        Upload::new(body, framing, &self.connection.meter, is_large_due)
+    }
+
+    pub(super) async fn respond<B>(&self, head: Parts, body: B) -> Response
     where
         B: http_body::Body<Data = Bytes, Error = Status> + Unpin + Send + 'static,
     {
         let mut response = if let Some(problem) = self.refusal.clone() {
             refuse(&head, problem)
         } else {
-            let (meter, path) = (&self.connection.meter, head.uri.path());
-            let is_stream = path == SUBMIT_STREAM || path.starts_with("/grpc.refl");
-            let body = Upload::new(body, Framing::new(is_stream), meter, self.is_large_due.clone());
-            head.extensions.insert(meter.clone());
+            let body = self.upload(body, head.uri.path().starts_with("/grpc.refl"));
             let request = Request::from_parts(head, Body::new(body));
             let Ok(response) = self.api.routes.clone().oneshot(request).await;
             response

@@ -130,7 +130,8 @@ impl Connection {
         .await
     }
 
-    fn end_quantum(&self) {
+    /// Renews the socket's quantum. The HTTP library must have nothing to hand over.
+    pub(super) fn end_quantum(&self) {
         let is_members = self.meter.member().is_some();
         let quantum = if is_members { MEMBER_QUANTUM_BYTES } else { STRANGER_QUANTUM_BYTES };
         self.read_quota.quantum_left.store(quantum, Relaxed);

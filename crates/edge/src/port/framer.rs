@@ -386,6 +386,20 @@ impl<B: Buf> Framer<B> {
         }
     }
 
+    /// Adds to a hot stream's body if all of `bytes` can be framed at once, and says whether it did.
+    pub(super) fn try_send(&mut self, id: u32, bytes: &[u8]) -> bool {
+        let is_clear = !matches!(self.h2_rest, (1.., None))
+            && self.output.len() + frame::HEAD_BYTES + bytes.len() <= OUTPUT_BYTES_MAX;
+        let can_send =
+            |hot: &&mut Hot<B>| is_clear && hot.unsent.is_none() && hot.credit >= bytes.len();
+        let Some(hot) = self.hot(id).filter(can_send) else { return false };
+        hot.credit -= bytes.len();
+        let head = Head { length: bytes.len(), kind: frame::DATA, flags: 0, stream: id };
+        self.output.extend(head.bytes());
+        self.output.extend_from_slice(bytes);
+        true
+    }
+
     /// Adds to a hot stream's body. What came before must have been [framed](Self::poll_sent).
     pub(super) fn send(&mut self, id: u32, bytes: B) {
         if let Some(hot) = self.hot(id).filter(|_| bytes.has_remaining()) {

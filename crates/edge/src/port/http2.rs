@@ -7,15 +7,15 @@ use std::{
     io::ErrorKind,
     pin::pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
 use axum::{
     body::HttpBody,
-    http::{Request, Response, header::CONTENT_LENGTH, request::Parts},
+    http::{Request, Response, request::Parts},
 };
-use futures_util::{FutureExt, future::poll_fn};
+use futures_util::future::poll_fn;
 use h2::{
     Ping, PingPong, Reason, RecvStream, SendStream,
     server::{self, SendResponse},
@@ -32,9 +32,11 @@ use super::{
     connection::Connection,
     framer::{MEMBER_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     head,
-    inbound::{self, Inbound},
+    inbound::{self, Inbound, Pump},
+    lane::Line,
     socket::Socket,
-    wire::{Outlet, Pipe, Wire},
+    streams,
+    wire::{Pipe, Wire},
 };
 
 const STREAMS_MAX: u32 = 1024;
@@ -106,7 +108,7 @@ async fn accept(
 ) -> Result<(), &'static str> {
     // Dropping the set ends the calls, and frees what they hold.
     let mut calls = JoinSet::new();
-    let (mut tables, mut is_members) = (connection.meter.lease(0), false);
+    let (mut tables, mut is_members, mut line) = (connection.meter.lease(0), false, None);
     while let Some(accepted) =
         connection
             .drive(wire.drive(poll_fn(|context| {
@@ -132,7 +134,8 @@ async fn accept(
             if !std::mem::replace(&mut is_members, true) {
                 session.set_target_window_size(MEMBER_WINDOW_BYTES);
                 tables = connection.meter.lease(tables.bytes());
-                wire.lease = connection.meter.lease(wire.lease.bytes());
+                let lease = &mut wire.transport.lock().lease;
+                *lease = connection.meter.lease(lease.bytes());
             }
         } else if calls.len() >= STRANGERS_STREAMS_MAX {
             connection.meter.refused("too_many_calls");
@@ -141,19 +144,17 @@ async fn accept(
             continue;
         }
         let call = Call::new(api, connection, &head, admission);
-        let (runtime, is_long_lived) =
-            (call.runtime(), is_members && head.uri.path() == SUBMIT_STREAM);
-        let is_hot = is_members && matches!(head.uri.path(), SUBMIT_STREAM | FEED_STREAM);
-        let outlet = is_hot.then(|| wire.make_hot(responder.stream_id().as_u32())).flatten();
+        let (runtime, arrived_at) = (call.runtime(), connection.read_quota.input.since());
         // Boxed, because a task that has ended keeps its size until it is joined.
-        let call = arrival::scope(
-            connection.read_quota.input.since(),
-            run(call, head, body, responder, outlet),
-        );
-        if is_long_lived {
-            calls.spawn(connection.seat.clone().run(Box::pin(call)).map(drop));
+        if is_members && matches!(head.uri.path(), SUBMIT_STREAM | FEED_STREAM) {
+            let open = || Line::open(&api.lanes, connection, &wire.transport);
+            let line = line.get_or_insert_with(open).clone();
+            let outlet = wire.make_hot(responder.stream_id().as_u32());
+            let call = streams::run(call, head, body, responder, outlet, line);
+            calls.spawn_on(Box::pin(arrival::scope(arrived_at, call)), &runtime);
         } else {
-            calls.spawn_on(Box::pin(call), &runtime);
+            let call = run(call, head, body, responder);
+            calls.spawn_on(Box::pin(arrival::scope(arrived_at, call)), &runtime);
         }
     }
     Ok(())
@@ -173,24 +174,32 @@ fn poll_accept(
     if kept > KEPT_STREAMS_MAX { Poll::Ready(Err("holds_too_much_memory")) } else { polled.map(Ok) }
 }
 
-async fn run(
-    call: Call,
-    head: Parts,
-    body: RecvStream,
-    responder: SendResponse<Chunk>,
-    outlet: Option<Outlet<Chunk>>,
-) {
-    let is_tapped = head.uri.path() == SUBMIT_STREAM && !head.headers.contains_key(CONTENT_LENGTH);
-    let tap = outlet.as_ref().filter(|_| is_tapped).map(Outlet::tap);
-    let (body, pump) = inbound::split(body, tap, call.connection.meter.lease(0));
-    let mut work = pin!(call.run(answer(&call, head, body, responder, outlet)));
-    // The pump runs even while the call waits for CPU time. Its own cost is a copy of what the
-    // connection has been charged for reading.
+async fn run(call: Call, head: Parts, body: RecvStream, responder: SendResponse<Chunk>) {
+    let (body, pump) = inbound::split(body, None, call.connection.meter.lease(0));
+    pumping(&call, &pump, answer(&call, head, body, responder)).await;
+}
+
+/// Runs a call's `work` on its budget, and its `pump` even while the call waits for CPU time. The pump's own cost is
+/// a copy of what the connection has been charged for reading.
+pub(super) async fn pumping(call: &Call, pump: &Pump<Chunk>, work: impl Future) {
+    let mut work = pin!(call.run(work));
     poll_fn(|context| {
         pump.poll(context, call.connection.read_quota.input.since());
-        work.as_mut().poll(context)
+        work.as_mut().poll(context).map(drop)
     })
-    .await;
+    .await
+}
+
+/// `None` if the caller resets the stream before the `response` is ready.
+pub(super) async fn unless_reset<T>(
+    responder: &mut SendResponse<Chunk>,
+    response: impl Future<Output = T>,
+) -> Option<T> {
+    tokio::select! {
+        biased;
+        response = response => Some(response),
+        _ = poll_fn(|context| responder.poll_reset(context)) => None,
+    }
 }
 
 /// `None` if the call was cut short. `h2` then resets the stream.
@@ -199,13 +208,16 @@ async fn answer(
     head: Parts,
     body: Inbound,
     mut responder: SendResponse<Chunk>,
-    outlet: Option<Outlet<Chunk>>,
 ) -> Option<()> {
-    let response = tokio::select! {
-        biased;
-        response = call.respond(head, body) => response,
-        _ = poll_fn(|context| responder.poll_reset(context)) => return None,
-    };
+    let response = unless_reset(&mut responder, call.respond(head, body)).await?;
+    send_response(call, response, responder).await
+}
+
+pub(super) async fn send_response(
+    call: &Call,
+    response: axum::response::Response,
+    mut responder: SendResponse<Chunk>,
+) -> Option<()> {
     let (head, mut body) = response.into_parts();
     let mut is_last = body.is_end_stream();
     let mut stream = responder.send_response(Response::from_parts(head, ()), is_last).ok()?;
@@ -227,15 +239,8 @@ async fn answer(
         };
         let (length, chunk) = (bytes.len(), call.chunk(bytes));
         encoder.grow_to(if is_last { 0 } else { length });
-        if let Some(outlet) = &outlet {
-            outlet.send(chunk, |filler| stream.send_data(call.chunk(filler), false).ok()).await?;
-            if is_last {
-                stream.send_data(call.chunk(Default::default()), true).ok()?;
-            }
-            continue;
-        }
         if !is_last {
-            until_room(&mut stream).await?;
+            poll_fn(|context| poll_room(&mut stream, context)).await?;
             // `h2` keeps one waker for both.
             reset.open();
         }
@@ -244,11 +249,16 @@ async fn answer(
     Some(())
 }
 
-/// Waits until the caller has read most of what was sent before.
-async fn until_room(stream: &mut SendStream<Chunk>) -> Option<()> {
+/// Ready once the caller has read most of what was sent before. `None` if the stream has been reset.
+pub(super) fn poll_room(
+    stream: &mut SendStream<Chunk>,
+    context: &mut Context<'_>,
+) -> Poll<Option<()>> {
     stream.reserve_capacity(1);
     while stream.capacity() == 0 {
-        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+        if !matches!(ready!(stream.poll_capacity(context)), Some(Ok(_))) {
+            return Poll::Ready(None);
+        }
     }
-    Some(())
+    Poll::Ready(Some(()))
 }

@@ -40,7 +40,7 @@ struct Received<B: Buf> {
     lease: Lease,
     /// Once set, nothing more arrives. A failure is told once.
     end: Option<Result<(), h2::Error>>,
-    /// Who waits for more. Only reflection reads in another task than the pump's.
+    /// Who waits for more.
     reader: Option<Waker>,
 }
 
@@ -70,11 +70,20 @@ fn append(unread: &mut VecDeque<(Instant, BytesMut)>, arrived_at: Instant, bytes
 
 impl<B: Buf> Pump<B> {
     /// Takes all that has arrived. It did so at `arrived_at`.
-    pub(super) fn poll(&self, context: &mut Context<'_>, arrived_at: Instant) {
+    pub(super) fn poll(&self, context: &Context<'_>, arrived_at: Instant) {
+        self.take(context, context.waker(), arrived_at);
+    }
+
+    /// Likewise, for the lane that reads the socket, and so need not be woken for what it has read itself.
+    pub(super) fn poll_on_lane(&self, context: &Context<'_>, arrived_at: Instant) {
+        self.take(context, Waker::noop(), arrived_at);
+    }
+
+    fn take(&self, context: &Context<'_>, tap_reader: &Waker, arrived_at: Instant) {
         let Some(received) = self.0.upgrade() else { return };
         let Received { stream, stream_gate, tap, unread, lease, end, reader } =
             &mut *received.lock();
-        let take_tapped = || tap.as_ref().map(|tap| tap.take(context.waker())).unwrap_or_default();
+        let take_tapped = || tap.as_ref().map(|tap| tap.take(tap_reader)).unwrap_or_default();
         // Taken first, since the connection may be giving both more meanwhile, on another thread.
         let mut tapped = take_tapped();
         while end.is_none()
@@ -89,7 +98,11 @@ impl<B: Buf> Pump<B> {
                 }
             }
         }
-        append(unread, arrived_at, &tapped);
+        if unread.is_empty() && (1..=FRAME_BYTES_MAX).contains(&tapped.len()) {
+            unread.push_back((arrived_at, tapped));
+        } else {
+            append(unread, arrived_at, &tapped);
+        }
         // A little is part of what every call is charged.
         let held_bytes: usize = unread.iter().map(|(_, piece)| piece.capacity()).sum();
         lease.resize(held_bytes.saturating_sub(FRAME_BYTES_MAX / 4));

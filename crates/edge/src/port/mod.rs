@@ -5,12 +5,13 @@
 //!
 //! ```text
 //! handshakes   a connection and its calls, until it shows a good key
-//! lanes        from then on the connection, and its calls that submit
+//! lanes        from then on the connection, its calls that submit, and its feeds of events while they keep up
 //! reading      its other calls, with the encoding of their responses
 //! ```
 //!
-//! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them. The [`framer`] keeps the messages of
-//! `Submit` and `Feed` away from `h2`, and [`wire`] joins it to the socket. [`socket`] and
+//! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them. Once open, the [`streams`] `Submit` and
+//! `Feed` are served by a [`lane`], which reads their [`messages`] and sends their [`responses`]. The [`framer`] keeps
+//! those away from `h2`, and [`wire`] joins it to the socket. [`socket`] and
 //! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet,
 //! [`hpack`] keeps `h2` from holding on to old input, [`head`] bounds a response's headers, and
 //! [`urgency`] says when input can wait.
@@ -24,7 +25,11 @@ mod hpack;
 mod http1;
 mod http2;
 mod inbound;
+mod lane;
+mod messages;
+mod responses;
 mod socket;
+mod streams;
 mod upload;
 mod urgency;
 mod wire;
@@ -101,6 +106,7 @@ impl ClientPort {
             self.routes.clone(),
             self.runtimes.reading.clone(),
             Handle::current(),
+            lane::start(&self.runtimes.lanes, &self.service),
         ));
         tokio::spawn(self.service.clone().keep_tokens(self.identity.id, listener.tokens.clone()));
         let port = Arc::new(self);

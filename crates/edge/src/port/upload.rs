@@ -19,6 +19,8 @@ use kestrel_api::REQUEST_BYTES_MAX;
 use kestrel_net::budget::{Lease, Meter};
 use tonic::Status;
 
+use super::messages::PREFIX_BYTES;
+
 /// The buffer for a message up to this size is part of what every call is charged.
 const SMALL_MESSAGE_BYTES: usize = 8 << 10;
 /// The dearest message of this size takes a few milliseconds. A full batch of transfers is smaller.
@@ -27,8 +29,6 @@ const LARGE_MESSAGE_BYTES: usize = 32 << 10;
 const QUANTUM_BYTES: usize = 16 << 10;
 /// A frame counts as at least this many.
 const FRAME_BYTES_MIN: usize = 64;
-/// A gRPC message starts with a flag and its length.
-const PREFIX_BYTES: usize = 5;
 
 type Polled = Option<Result<Frame<Bytes>, Status>>;
 

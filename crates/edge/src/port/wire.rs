@@ -1,7 +1,8 @@
 //! Joins a [`Framer`] to its socket, to `h2` and to the calls.
 //!
 //! The connection's task [drives](Wire::drive) it. `h2` has a [`Pipe`] in place of the socket, and is polled only
-//! when it has something to do. Whatever has been framed when the task runs leaves in one write.
+//! when it has something to do. Whatever has been framed leaves in one write. Once the connection has a hot stream,
+//! its lane uses the [`Transport`] too, and alone reads it.
 
 use std::{
     io,
@@ -25,16 +26,28 @@ const WRITES_MAX: usize = 8;
 
 static FILLER: [u8; CREDIT_BYTES_MAX] = [0; CREDIT_BYTES_MAX];
 
-/// The connection's end.
+/// The end that the connection's task holds.
 pub(super) struct Wire<S, B> {
-    socket: S,
+    pub(super) transport: Arc<Mutex<Transport<S, B>>>,
     shared: Arc<Mutex<Shared<B>>>,
     h2: Gate,
-    /// What is being written. It is out of the lock, so that no call waits for a system call.
+}
+
+/// The socket. It has a lock of its own, so that no call waits for a system call.
+pub(super) struct Transport<S, B> {
+    socket: S,
+    shared: Arc<Mutex<Shared<B>>>,
+    /// What is being written.
     unwritten: Vec<u8>,
     is_flushed: bool,
     /// For the output that a full socket leaves here.
     pub(super) lease: Lease,
+    /// Has `h2` polled.
+    h2: Waker,
+    /// Whether `h2` has handed over all the calls that it has read.
+    is_h2_idle: bool,
+    /// Who reads in place of the connection's task.
+    reader: Option<Waker>,
 }
 
 /// What `h2` has in place of the socket. The wire polls `h2` again when it can go on, so this keeps no waker.
@@ -80,8 +93,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
             shutdown: Shutdown::NotAsked,
         }));
         let pipe = Pipe(shared.clone());
-        let (h2, unwritten) = Default::default();
-        (Self { socket, shared, h2, unwritten, is_flushed: true, lease }, pipe)
+        let h2 = Gate::default();
+        let transport = Transport {
+            socket,
+            shared: shared.clone(),
+            unwritten: Vec::new(),
+            is_flushed: true,
+            lease,
+            h2: h2.waker().clone(),
+            is_h2_idle: false,
+            reader: None,
+        };
+        (Self { transport: Arc::new(Mutex::new(transport)), shared, h2 }, pipe)
     }
 
     /// See [`Framer::make_hot`].
@@ -94,24 +117,68 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
     pub(super) async fn drive<F: Future>(&mut self, future: F) -> F::Output {
         let mut future = pin!(future);
         poll_fn(|context| {
+            self.transport.lock().is_h2_idle = false;
             self.shared.lock().task = None;
             loop {
-                if let Poll::Ready(output) = self.h2.poll(context, |it| future.as_mut().poll(it)) {
+                let polled = self.h2.poll(context, |it| future.as_mut().poll(it));
+                let transport = &mut *self.transport.lock();
+                self.shared.lock().task.get_or_insert_with(|| context.waker().clone());
+                if let Poll::Ready(output) = polled {
                     // Its caller may take long to come back, and the responses so far need not wait.
-                    if let Poll::Ready(Err(error)) = self.poll_write(context) {
-                        self.shared.lock().failure = Some(error.kind());
-                    }
+                    let written = transport.poll_write(context);
+                    transport.has_moved_on(written);
                     return Poll::Ready(output);
                 }
-                let read = self.poll_read(context);
-                let progress = if read.is_ready() { read } else { self.poll_write(context) };
-                if let Err(error) = ready!(progress) {
-                    self.shared.lock().failure = Some(error.kind());
+                let read = match transport.reader {
+                    Some(_) => Poll::Pending,
+                    None => transport.poll_read(context),
+                };
+                let progress = if read.is_ready() { read } else { transport.poll_write(context) };
+                if !transport.has_moved_on(progress) {
+                    transport.is_h2_idle = true;
+                    transport.reader.iter().for_each(Waker::wake_by_ref);
+                    return Poll::Pending;
                 }
                 self.h2.open();
             }
         })
         .await
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Transport<S, B> {
+    /// From now on `reader` is woken when there may be input, and must then [read](Self::read).
+    pub(super) fn leave_reading_to(&mut self, reader: Waker) {
+        self.reader = Some(reader);
+    }
+
+    /// Gives the framer what has arrived, unless `h2` is still at work on earlier input. It first calls `prepare`.
+    pub(super) fn read(&mut self, reader: &Waker, prepare: impl FnOnce()) {
+        if self.is_h2_idle {
+            prepare();
+            let read = self.poll_read(&mut Context::from_waker(reader));
+            self.wake_h2_after(read);
+        }
+    }
+
+    /// Writes all that has been framed. If the socket is full, `writer` or the connection's task is woken later.
+    pub(super) fn write(&mut self, writer: &Waker) {
+        let written = self.poll_write(&mut Context::from_waker(writer));
+        self.wake_h2_after(written);
+    }
+
+    fn wake_h2_after(&mut self, progress: Poll<io::Result<()>>) {
+        if self.has_moved_on(progress) {
+            self.h2.wake_by_ref();
+        }
+    }
+
+    /// Keeps any failure for `h2` to find.
+    fn has_moved_on(&mut self, progress: Poll<io::Result<()>>) -> bool {
+        if let Poll::Ready(Err(error)) = &progress {
+            self.shared.lock().failure = Some(error.kind());
+        }
+        progress.is_ready()
     }
 
     /// Ready once `h2` has something to read.
@@ -140,7 +207,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         for _ in 0..WRITES_MAX {
             let mut shared = self.shared.lock();
-            shared.task.get_or_insert_with(|| context.waker().clone());
             if shared.failure.is_some() || shared.shutdown == Shutdown::Done {
                 return Poll::Pending;
             }
@@ -246,21 +312,31 @@ impl<B: Buf> Outlet<B> {
         Tap(HotStream { shared: shared.clone(), stream: *stream })
     }
 
-    /// Waits until `bytes` have been framed. `send_filler` must send what it is given on this stream, through `h2`.
+    /// Frames all of `bytes` if nothing stands in the way, and says whether it did. The caller must then have the
+    /// transport [written](Transport::write).
+    pub(super) fn try_send(&self, bytes: &[u8]) -> bool {
+        self.0.shared.lock().framer.try_send(self.0.stream, bytes)
+    }
+
+    /// Frames `bytes` as credit and room allow. What came before must have been [sent](Self::poll_sent).
+    pub(super) fn send(&self, bytes: B) {
+        self.0.change(|framer| framer.send(self.0.stream, bytes));
+    }
+
+    /// Ready once all has been framed. `send_filler` must send what it is given on this stream, through `h2`.
     /// `None` if the stream has been reset.
-    pub(super) async fn send(
+    pub(super) fn poll_sent(
         &self,
-        bytes: B,
+        writer: &Waker,
         mut send_filler: impl FnMut(Bytes) -> Option<()>,
-    ) -> Option<()> {
-        let HotStream { shared, stream } = &self.0;
-        self.0.change(|framer| framer.send(*stream, bytes));
+    ) -> Poll<Option<()>> {
         loop {
-            match poll_fn(|context| shared.lock().framer.poll_sent(*stream, context.waker())).await
-            {
-                Step::GoOn => return Some(()),
-                Step::DrawCredit(bytes) => send_filler(Bytes::from_static(&FILLER[..bytes]))?,
-                Step::Stop => return None,
+            let step = ready!(self.0.shared.lock().framer.poll_sent(self.0.stream, writer));
+            match step {
+                Step::GoOn => return Poll::Ready(Some(())),
+                Step::DrawCredit(bytes)
+                    if send_filler(Bytes::from_static(&FILLER[..bytes])).is_some() => {}
+                Step::DrawCredit(_) | Step::Stop => return Poll::Ready(None),
             }
         }
     }

@@ -2,25 +2,34 @@
 //!
 //! A feed's whole state is its cursor, and it reads a page only when its transport asks for one.
 //! So a slow reader buffers nothing here and holds up nobody: it just reads older pages.
+//!
+//! A stream of events that keeps up is *live*. Its lane then makes its pages from an [event queue](super::event_queue),
+//! until it falls behind.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    task::{Context, Waker},
+    time::Duration,
+};
 
+use futures_util::{FutureExt, future::BoxFuture};
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
+use kestrel_net::budget::Meter;
+use kestrel_replica::Status;
 use kestrel_store::history::{self, FeedEntry, FeedEvent, FeedQuery, Movement, Sent};
 use kestrel_types::{Effect, Height, MemberId, MemberKey, Place, Term};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    History, Service,
+    History, Outlook, Service,
     access::{View, bad_key},
     cursor::place_of,
-    live_feeds::Subscription,
+    event_queue::{EventQueue, PAGE_TRANSFERS_MAX, Queued},
+    live_feeds::{Attachment, Subscription},
     retryable,
     stream_watcher::Pass,
 };
 
-/// Keeps a page to about 200 KiB.
-const PAGE_TRANSFERS_MAX: usize = 1024;
 /// The longest between two pages, so that a reader can tell a quiet feed from a dead one.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -40,11 +49,34 @@ pub(crate) struct Feed {
     owes_cursor: bool,
     /// Unset until the reader first waits.
     subscription: Option<Subscription>,
+    /// It may read this far without waiting for its subscription.
+    cleared: Height,
+    /// Whether its last read stopped short of what it might have read.
+    is_behind: bool,
+    live: Option<Live>,
     only_events: bool,
     only_client: Option<u64>,
     takes_columns: bool,
     takes_directory_commands: bool,
     pass: Pass,
+}
+
+struct Live {
+    attachment: Attachment,
+    /// When a page is due even if it is empty.
+    silent_until: std::time::Instant,
+    /// The final height at the last page.
+    final_height: Height,
+    /// `None` once the key has been revoked.
+    revocation: Option<BoxFuture<'static, ()>>,
+}
+
+/// What a live feed has for its lane.
+pub(crate) enum LivePage {
+    NotDue,
+    Ready(pb::FeedPage),
+    /// Its next page must be [awaited](Feed::page).
+    Behind,
 }
 
 impl Service {
@@ -81,6 +113,9 @@ impl Service {
             timeline,
             owes_cursor: from.is_none(),
             subscription: None,
+            cleared: Height(0),
+            is_behind: false,
+            live: None,
             takes_columns: request.takes_event_columns(),
             takes_directory_commands: request.takes_directory_commands(),
             only_events: request.only_events(),
@@ -118,31 +153,53 @@ impl Feed {
             let Some(cleared) = cleared else { break };
             page = self.read(cleared.min(self.last)).await?;
         }
-        // A replica that survives a recovery keeps its streams. Resuming checks the cursor.
-        if self.service.gateway.current_status().timeline.first_term != self.timeline {
-            let detail = "the cluster has been recovered: resume from the last cursor";
-            return Err(retryable(ProblemCode::Stalled, detail));
-        }
-        if is_empty(&page) && !self.service.gateway.replica().is_in_touch() {
-            let detail = "this replica is out of touch with a majority: resume on another";
-            return Err(retryable(ProblemCode::Stalled, detail));
-        }
-        // An empty page says that nothing has happened, which a history that stands still cannot know.
-        let is_behind = !self.service.stream_watcher.has_cleared(final_height)
-            && self.next.height <= final_height.min(self.last);
-        if is_empty(&page) && !at_once && is_behind {
-            let detail = "this replica's history has fallen behind the ledger: resume on another";
-            return Err(retryable(ProblemCode::Stalled, detail));
-        }
-        if !is_empty(&page) && !self.confirmed_at.is_some_and(|at| self.service.is_recent(at)) {
+        let status = self.service.gateway.current_status();
+        self.check(&page, &status, if at_once { Height(0) } else { final_height })?;
+        if !is_empty(&page) && !self.is_confirmed() {
             self.confirmed_at = Some(self.service.confirm(&self.key).await?);
         }
-        Ok(pb::FeedPage { next: Some(self.service.cursor_at(self.next, self.timeline)), ..page })
+        Ok(self.with_cursor(page))
+    }
+
+    /// Fails if this replica must not give `page`. The ledger had this `final_height` when the page was begun.
+    fn check(
+        &self,
+        page: &pb::FeedPage,
+        status: &Status,
+        final_height: Height,
+    ) -> Result<(), Problem> {
+        // An empty page says that nothing has happened, which a history that stands still cannot know.
+        let stands_still = || {
+            !self.service.stream_watcher.has_cleared(final_height)
+                && self.next.height <= final_height.min(self.last)
+        };
+        // A replica that survives a recovery keeps its streams. Resuming checks the cursor.
+        let detail = if status.timeline.first_term != self.timeline {
+            "the cluster has been recovered: resume from the last cursor"
+        } else if is_empty(page) && !self.service.gateway.replica().is_in_touch() {
+            "this replica is out of touch with a majority: resume on another"
+        } else if is_empty(page) && stands_still() {
+            "this replica's history has fallen behind the ledger: resume on another"
+        } else {
+            return Ok(());
+        };
+        Err(retryable(ProblemCode::Stalled, detail))
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.confirmed_at.is_some_and(|at| self.service.is_recent(at))
+    }
+
+    fn with_cursor(&self, page: pb::FeedPage) -> pb::FeedPage {
+        pb::FeedPage { next: Some(self.service.cursor_at(self.next, self.timeline)), ..page }
     }
 
     /// Waits until the member may have something to read, or the deadline. Says how far it may read, if at all.
     async fn wait_for_news(&mut self, deadline: Instant) -> Option<Height> {
         let Self { member, only_events, next: Place { height: next, .. }, .. } = *self;
+        if self.cleared >= next {
+            return Some(self.cleared);
+        }
         let follow = || self.service.live_feeds.follow(member, !only_events);
         let Subscription { events, ticks, .. } = self.subscription.get_or_insert_with(follow);
         let needs_ticks = !only_events || self.last.0 < u64::MAX;
@@ -182,7 +239,90 @@ impl Feed {
             Some(page) => convert(page),
             None => service.read_history(reader, read).await?,
         };
+        self.is_behind = self.next.height <= through;
         Ok(page)
+    }
+}
+
+/// While it is live.
+impl Feed {
+    /// Makes it live if it has caught up and takes only events, and says whether it did. Its `lane` is then woken
+    /// when a page is due, and `meter` pays for the events that wait.
+    pub(crate) fn go_live(&mut self, lane: &Waker, meter: &Arc<Meter>) -> bool {
+        if !self.only_events || self.only_client.is_some() || self.owes_cursor || self.is_behind {
+            return false;
+        }
+        let (member, from, gateway) = (self.member, self.next, &self.service.gateway);
+        let queue = EventQueue::new(from, lane.clone(), meter.lease(0));
+        let (attachment, cleared) = self.service.live_feeds.attach(member, queue);
+        self.cleared = cleared;
+        if from.height <= cleared {
+            let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events: true };
+            let gap = gateway.history().live_page(query, cleared);
+            let Some(gap) = gap.filter(|it| it.next.height > cleared) else { return false };
+            attachment.queue.prepend(gap.events);
+        }
+        let mut revoked = self.pass.revoked.clone();
+        self.subscription = None;
+        self.live = Some(Live {
+            attachment,
+            silent_until: std::time::Instant::now() + SILENCE_MAX,
+            final_height: gateway.current_status().final_header.height,
+            revocation: Some(async move { _ = revoked.wait_for(|it| *it).await }.boxed()),
+        });
+        true
+    }
+
+    pub(crate) fn end_live(&mut self) {
+        (self.cleared, self.live) = (self.service.live_feeds.cleared(), None);
+    }
+
+    pub(crate) fn silent_until(&self) -> Option<std::time::Instant> {
+        Some(self.live.as_ref()?.silent_until)
+    }
+
+    /// Looks for its key's revocation, and has `context` woken when that comes.
+    pub(crate) fn watch(&mut self, context: &mut Context<'_>) {
+        if let Some(live) = &mut self.live {
+            live.revocation.take_if(|it| it.poll_unpin(context).is_ready());
+        }
+    }
+
+    /// The next page, if it is due or if the connection `is_writing` anyway. A feed is behind if its page is due and
+    /// the lane cannot send it.
+    pub(crate) fn live_page(
+        &mut self,
+        outlook: &Outlook,
+        can_send: bool,
+        is_writing: bool,
+    ) -> Result<LivePage, Problem> {
+        let Some(live) = &self.live else { return Ok(LivePage::Behind) };
+        let (queue, is_silent) = (&live.attachment.queue, outlook.now >= live.silent_until);
+        let queued = queue.queued();
+        let is_due = matches!(queued, Queued::Due | Queued::Broken) || live.revocation.is_none();
+        if !(is_due || is_silent || queued == Queued::Waiting && is_writing && can_send) {
+            return Ok(LivePage::NotDue);
+        }
+        let through = self.service.live_feeds.cleared();
+        // A tick marks the revoked before it clears a height, so this must come second.
+        if *self.pass.revoked.borrow() {
+            return Err(bad_key());
+        }
+        let take = || queue.take(through, |events| with_events(events, self.takes_columns));
+        let Some((page, next)) = can_send.then(take).flatten() else { return Ok(LivePage::Behind) };
+        if is_empty(&page) && !is_silent {
+            return Ok(LivePage::NotDue);
+        } else if !is_empty(&page) && !self.is_confirmed() {
+            return Ok(LivePage::Behind);
+        }
+        let began_at = live.final_height;
+        self.next = next;
+        self.check(&page, &outlook.status, began_at)?;
+        if let Some(live) = &mut self.live {
+            live.silent_until = outlook.now + SILENCE_MAX;
+            live.final_height = outlook.status.final_header.height;
+        }
+        Ok(LivePage::Ready(self.with_cursor(page)))
     }
 }
 
@@ -191,13 +331,17 @@ fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::Fe
     let next = page.next.min(Place { height: through.next(), index: 0 });
     let entries = page.entries.into_iter().take_while(|one| one.place < next).map(entry).collect();
     let events = &page.events[..page.events.partition_point(|one| one.height <= through)];
+    (pb::FeedPage { entries, ..with_events(events, takes_columns) }, next)
+}
+
+fn with_events(events: &[FeedEvent], takes_columns: bool) -> pb::FeedPage {
     let mut event_columns = (takes_columns && !events.is_empty())
         .then(|| Box::new(pb::EventColumns::with_capacity(events.len())));
     event_columns.take_if(|all| {
         !events.iter().all(|it| all.push(it.height, it.time, &it.event, it.details.as_ref()))
     });
     let events = events.iter().take_while(|_| event_columns.is_none()).map(event).collect();
-    (pb::FeedPage { entries, events, event_columns, next: None }, next)
+    pb::FeedPage { events, event_columns, ..Default::default() }
 }
 
 fn is_empty(page: &pb::FeedPage) -> bool {

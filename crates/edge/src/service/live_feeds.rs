@@ -4,12 +4,16 @@
 //! Entries wait for the stream watcher's tick. An event may need an answer, so it wakes its members'
 //! feeds sooner, and no others. A page costs as much as a hundred events in it, so those members take turns,
 //! at a steady pace. That also spreads their answers evenly over time. Under overload the pace slows with the
-//! gateway's backoff, so pages grow as batches do.
+//! gateway's backoff, so pages grow as batches do. A live feed has its events put into its
+//! [queue](super::event_queue), from which they also leave with any response on its connection.
 
 use std::{
     collections::{HashMap, VecDeque},
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     thread,
     time::Duration,
 };
@@ -22,7 +26,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{History, stream_watcher::StreamWatcher};
+use super::{History, event_queue::EventQueue, stream_watcher::StreamWatcher};
 use crate::gateway::Gateway;
 
 /// The time between two members' turns.
@@ -44,6 +48,15 @@ pub(super) struct LiveFeeds {
     followers: Arc<Mutex<Followers>>,
     /// The stream watcher's tick, once the history's window reaches it.
     ticked: watch::Sender<Height>,
+    /// See [`Followers::published`].
+    cleared: Arc<AtomicU64>,
+}
+
+/// Keeps a live feed's queue supplied, until it is dropped.
+pub(super) struct Attachment {
+    pub(super) queue: Arc<EventQueue>,
+    member: MemberId,
+    followers: Arc<Mutex<Followers>>,
 }
 
 /// One reader's interest in a member's feed. Each height is one up to which it may read.
@@ -66,13 +79,19 @@ struct Followers {
     turns_until: Option<Instant>,
     /// All news up to this height has been taken, and feeds may read that far.
     cleared: Height,
+    /// The same, for the lanes, which take no lock for it. It rises once the queues have those events.
+    published: Arc<AtomicU64>,
     backoff: Duration,
+    /// A member goes out of turn once it has this many events.
+    events_max: u32,
 }
 
 struct Follower {
     cleared: watch::Sender<Height>,
     /// Each reader of entries holds a clone.
     entries: Option<Arc<()>>,
+    /// One for each live feed.
+    queues: Vec<Arc<EventQueue>>,
     events_waiting: u32,
     is_queued: bool,
     was_idle: bool,
@@ -81,8 +100,7 @@ struct Follower {
 impl LiveFeeds {
     pub(super) fn start(gateway: &Gateway, watcher: Arc<StreamWatcher>) -> Arc<Self> {
         let (jobs, queue) = mpsc::channel(1);
-        let ticked = watch::Sender::new(Height(0));
-        let feeds = Arc::new(Self { followers: Arc::default(), ticked });
+        let feeds = Arc::new(Self::new());
         let (history, followers) = (gateway.history().clone(), feeds.followers.clone());
         let run = move || work(&history, &followers, queue);
         thread::Builder::new().name("feeds".into()).spawn(run).expect("a thread can be started");
@@ -90,23 +108,34 @@ impl LiveFeeds {
         feeds
     }
 
+    fn new() -> Self {
+        let (followers, ticked) = (Followers::default(), watch::Sender::new(Height(0)));
+        Self { cleared: followers.published.clone(), followers: Arc::new(followers.into()), ticked }
+    }
+
     pub(super) fn follow(&self, member: MemberId, has_entries: bool) -> Subscription {
-        let Followers { members, has_changed, cleared, .. } = &mut *self.followers.lock();
-        *has_changed |= members.is_empty();
-        let follower = members.entry(member).or_insert_with(|| Follower {
-            cleared: watch::Sender::new(*cleared),
-            entries: None,
-            events_waiting: 0,
-            is_queued: false,
-            was_idle: false,
-        });
-        follower.was_idle = false;
-        *has_changed |= has_entries && follower.entries.is_none();
-        Subscription {
+        let followers = &mut *self.followers.lock();
+        let follower = followers.of(member);
+        let is_new = has_entries && follower.entries.is_none();
+        let subscription = Subscription {
             events: follower.cleared.subscribe(),
             ticks: self.ticked.subscribe(),
             _entries: has_entries.then(|| follower.entries.get_or_insert_default().clone()),
-        }
+        };
+        followers.has_changed |= is_new;
+        subscription
+    }
+
+    /// Gives `queue` the member's events from the block after the height that it returns.
+    pub(super) fn attach(&self, member: MemberId, queue: EventQueue) -> (Attachment, Height) {
+        let (followers, queue) = (&mut *self.followers.lock(), Arc::new(queue));
+        followers.of(member).queues.push(queue.clone());
+        (Attachment { queue, member, followers: self.followers.clone() }, followers.cleared)
+    }
+
+    /// Feeds may read this far, and every queue has been given its events up to here.
+    pub(super) fn cleared(&self) -> Height {
+        Height(self.cleared.load(SeqCst))
     }
 
     /// Ends when the replica stops.
@@ -139,7 +168,7 @@ impl LiveFeeds {
                 }
                 let is_followed = followers.has_changed || !followers.members.is_empty();
                 if !is_followed {
-                    followers.cleared = followers.cleared.max(tick);
+                    followers.clear(tick);
                 }
                 (gateway.history().newest_event() > followers.cleared, is_followed)
             };
@@ -162,10 +191,19 @@ impl LiveFeeds {
     }
 }
 
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.followers.lock().of(self.member).queues.retain(|it| !Arc::ptr_eq(it, &self.queue));
+    }
+}
+
 impl Follower {
-    fn wake(&mut self, cleared: Height) {
+    /// Says whether that has used a turn. It has not if responses have taken all its live feeds' events along.
+    fn wake(&mut self, cleared: Height) -> bool {
         self.events_waiting = 0;
         self.cleared.send_replace(cleared);
+        let has_others = self.queues.is_empty() || !self.cleared.is_closed();
+        self.queues.iter().fold(has_others, |is_used, queue| queue.make_due() | is_used)
     }
 }
 
@@ -174,24 +212,72 @@ impl Followers {
         self.backoff.div_duration_f64(SLOWER_FROM).max(1.0)
     }
 
+    fn of(&mut self, member: MemberId) -> &mut Follower {
+        self.has_changed |= self.members.is_empty();
+        let follower = self.members.entry(member).or_insert_with(|| Follower {
+            cleared: watch::Sender::new(self.cleared),
+            entries: None,
+            queues: Vec::new(),
+            events_waiting: 0,
+            is_queued: false,
+            was_idle: false,
+        });
+        follower.was_idle = false;
+        follower
+    }
+
+    fn clear(&mut self, height: Height) {
+        self.cleared = self.cleared.max(height);
+        self.published.store(self.cleared.0, SeqCst);
+    }
+
     fn take(&mut self, news: &FeedNews, now: Instant) {
-        self.cleared = self.cleared.max(news.newest);
-        let all = Vec::from_iter(self.members.keys().take_while(|_| news.is_partial).copied());
-        let events_max = (f64::from(EVENTS_WAITING_MAX) * self.slowdown()) as u32;
-        let mut full = Vec::new();
-        for member in news.readers.iter().chain(&all) {
-            let Some(follower) = self.members.get_mut(member) else { continue };
-            follower.events_waiting += 1;
-            if !mem::replace(&mut follower.is_queued, true) {
-                self.queue.push_back((*member, now));
-            }
-            if follower.events_waiting.is_multiple_of(events_max) {
-                full.push(*member);
+        let (before, mut full) = (self.cleared, Vec::new());
+        self.events_max = (f64::from(EVENTS_WAITING_MAX) * self.slowdown()) as u32;
+        let blocks = news.blocks.iter().filter(|it| it.height() > before);
+        let is_whole = blocks.clone().map(|it| it.height().0).eq(before.0 + 1..=news.newest.0);
+        if news.is_partial || !is_whole {
+            // Any member may have had an event in the blocks that were missed.
+            for member in Vec::from_iter(self.members.keys().copied()) {
+                let queues = self.note_event(member, now, &mut full);
+                queues.iter().for_each(|queue| queue.break_off());
             }
         }
+        for block in blocks {
+            for event in block.events() {
+                for member in event.readers() {
+                    let queues = self.note_event(member, now, &mut full);
+                    queues.iter().for_each(|queue| queue.push(block.for_feed(event)));
+                }
+            }
+        }
+        self.clear(news.newest);
+        self.wake_out_of_turn(full);
+    }
+
+    fn wake_out_of_turn(&mut self, full: Vec<MemberId>) {
         for member in full {
-            self.members.entry(member).and_modify(|it| it.wake(self.cleared));
+            self.members.entry(member).and_modify(|it| _ = it.wake(self.cleared));
         }
+    }
+
+    /// Queues the member for a turn, or adds it to those that are `full`. Returns its live feeds' queues.
+    #[inline]
+    fn note_event(
+        &mut self,
+        member: MemberId,
+        now: Instant,
+        full: &mut Vec<MemberId>,
+    ) -> &[Arc<EventQueue>] {
+        let Some(follower) = self.members.get_mut(&member) else { return &[] };
+        follower.events_waiting += 1;
+        if !mem::replace(&mut follower.is_queued, true) {
+            self.queue.push_back((member, now));
+        }
+        if follower.events_waiting == self.events_max {
+            full.push(member);
+        }
+        &follower.queues
     }
 
     /// Wakes the members whose turn has come, and says whether any others wait.
@@ -205,8 +291,7 @@ impl Followers {
         {
             let Some(follower) = self.members.get_mut(&member) else { continue };
             follower.is_queued = false;
-            if follower.events_waiting > 0 {
-                follower.wake(self.cleared);
+            if follower.events_waiting > 0 && follower.wake(self.cleared) {
                 *until = now.min(*until + turn);
             }
         }
@@ -218,7 +303,7 @@ impl Followers {
         self.members.retain(|_, it| {
             let was_idle = mem::replace(&mut it.was_idle, true);
             let unread = it.entries.take_if(|it| was_idle && Arc::strong_count(it) == 1);
-            let is_gone = was_idle && it.cleared.is_closed();
+            let is_gone = was_idle && it.cleared.is_closed() && it.queues.is_empty();
             self.has_changed |= is_gone || unread.is_some();
             !is_gone
         });
@@ -248,16 +333,24 @@ fn work(
 mod tests {
     use super::*;
 
+    /// As if block 5 had an event for each of these readers.
+    fn tell(followers: &mut Followers, readers: impl Iterator<Item = u64>, now: Instant) {
+        let mut full = Vec::new();
+        followers.take(&FeedNews::default(), now);
+        readers.for_each(|member| _ = followers.note_event(MemberId(member), now, &mut full));
+        followers.clear(Height(5));
+        followers.wake_out_of_turn(full);
+    }
+
     #[test]
     fn members_take_turns_unless_they_have_a_full_page_or_have_waited_too_long() {
-        let feeds = LiveFeeds { followers: Arc::default(), ticked: watch::Sender::new(Height(0)) };
+        let feeds = LiveFeeds::new();
         let readers = Vec::from_iter((0..2001).map(|it| feeds.follow(MemberId(it), false)));
         let woken = || readers.iter().filter(|it| *it.events.borrow() == Height(5)).count();
-        let told = (0..2000).chain([1999; EVENTS_WAITING_MAX as usize]).map(MemberId).collect();
-        let news = FeedNews { newest: Height(5), readers: told, ..FeedNews::default() };
+        let told = (0..2000).chain([1999; EVENTS_WAITING_MAX as usize]);
         let (followers, now) = (&mut *feeds.followers.lock(), Instant::now() + LINGER);
 
-        followers.take(&news, now);
+        tell(followers, told, now);
         assert_eq!(woken(), 1);
         assert_eq!((followers.give_turns(now), woken()), (true, 51));
         assert_eq!((followers.give_turns(now + 10 * TURN), woken()), (true, 61));
@@ -269,13 +362,12 @@ mod tests {
 
     #[test]
     fn turns_are_fewer_while_the_gateway_backs_off() {
-        let feeds = LiveFeeds { followers: Arc::default(), ticked: watch::Sender::new(Height(0)) };
+        let feeds = LiveFeeds::new();
         let readers = Vec::from_iter((0..2000).map(|it| feeds.follow(MemberId(it), false)));
         let woken = || readers.iter().filter(|it| *it.events.borrow() == Height(5)).count();
-        let told = (0..2000).map(MemberId).collect();
         let (followers, now) = (&mut *feeds.followers.lock(), Instant::now() + LINGER);
         followers.backoff = 2 * SLOWER_FROM;
-        followers.take(&FeedNews { newest: Height(5), readers: told, ..FeedNews::default() }, now);
+        tell(followers, 0..2000, now);
         assert_eq!((followers.give_turns(now + WAIT_MAX), woken()), (true, 25));
         assert_eq!(
             (followers.give_turns(now + WAIT_MAX + 2 * SLOWER_FROM), woken()),

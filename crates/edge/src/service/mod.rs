@@ -7,8 +7,8 @@
 //! ```text
 //! access    who is calling, and the one way to look at the state on their behalf
 //! keys      checks of keys that are not yet known to be good
-//! submit    batches in, answers out
-//! signatures  checks those of many streams together
+//! submit    single batches in, answers out
+//! submit stream  the same for a stream, in steps that a lane takes for many streams together
 //! roster    the check of a change of the voters
 //! state     reads of the final state
 //! balances  all balances at one height
@@ -17,6 +17,7 @@
 //! history   reads of the final history
 //! feed      the history as it grows
 //! live feeds  the thread that reads their pages, and the task that wakes them for events
+//! event queue  the events that wait for a feed which a lane serves
 //! continuity  whether this is the ledger that a caller's timeline or token is of
 //! cursor    where a feed or a statement goes on, and in which timeline
 //! backup    snapshots and blocks as they are stored, for the operator
@@ -32,6 +33,7 @@ mod balances;
 mod continuity;
 mod cursor;
 mod days;
+mod event_queue;
 mod feed;
 mod floor;
 mod history;
@@ -40,11 +42,11 @@ mod listings;
 mod live_feeds;
 mod payments;
 mod roster;
-mod signatures;
 mod state;
 mod status;
 mod stream_watcher;
 mod submit;
+mod submit_stream;
 
 use std::sync::Arc;
 
@@ -54,7 +56,11 @@ use kestrel_net::{arrival::Lag, budget::Budgets, usage::Usage};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::MemberKey;
 
-pub(crate) use self::access::bearer;
+pub(crate) use self::{
+    access::bearer,
+    feed::{Feed, LivePage},
+    submit_stream::{Due, Outlook, SubmitStream},
+};
 use self::{
     balances::Rewinds,
     keys::{Against, KeyChecker},

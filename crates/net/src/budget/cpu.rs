@@ -73,10 +73,15 @@ impl CpuBudget {
         in_turns(future, || self.turn(), |turn, poll| turn.run(poll)).await
     }
 
-    /// Comes at once while the budget is out of debt.
-    pub async fn turn(&self) -> Turn<'_> {
+    /// Whether it is out of debt and nobody waits for it, so that work may run now.
+    pub fn is_free(&self) -> bool {
         let is_solvent = !self.was_in_debt.load(Relaxed) || self.debt().is_zero();
-        if is_solvent && self.queued.load(Relaxed) == 0 {
+        is_solvent && self.queued.load(Relaxed) == 0
+    }
+
+    /// Comes at once while the budget [is free](Self::is_free).
+    pub async fn turn(&self) -> Turn<'_> {
+        if self.is_free() {
             return Turn { budget: self, place: None, was_throttled: false };
         }
         self.exclusive_turn().await

@@ -44,7 +44,7 @@ pub use inventory::SegmentFiles;
 use kestrel_types::Height;
 pub use manifest::{HistoryOwner, reassign_history};
 pub use query::find::{Bookmark, Finder};
-pub use query::live::FeedNews;
+pub use query::live::{FeedNews, NewBlock};
 pub use query::movement::Movement;
 pub use query::page::{Feed, FeedEntry, FeedEvent, FeedQuery, Sent};
 pub use query::payments::{PaymentQuery, Screening};

@@ -63,16 +63,31 @@ fn meter() -> Arc<Meter> {
     Meter::open(&Budgets::new(capacity, Slots::new(1, 1), cpu), Usage::default(), handle)
 }
 
-/// A stream is hot if there is room, but for every fifth.
+/// A stream is hot if there is room, but for every fifth. From the first on, another task reads the socket, as a lane does.
 async fn serve_framed(socket: DuplexStream, handler: Handler, seen: Seen) -> Result<(), h2::Error> {
     let (mut wire, pipe) = Wire::<_, Bytes>::new(socket, meter().lease(0));
     let (mut session, mut calls) = (wire.drive(builder().handshake(pipe)).await?, JoinSet::new());
+    let (lane, transport) = (Arc::new(Gate::default()), wire.transport.clone());
+    let own = lane.clone();
+    calls.spawn(poll_fn(move |context| {
+        own.poll(context, |context| {
+            let transport = &mut *transport.lock();
+            transport.read(context.waker(), || ());
+            transport.write(context.waker());
+            Poll::Pending
+        })
+    }));
     while let Some(accepted) = wire.drive(session.accept()).await {
         let (request, responder) = accepted?;
         let id = responder.stream_id().as_u32();
         let outlet = (id % 5 != 0).then(|| wire.make_hot(id)).flatten();
         let input = (request.into_body(), outlet.as_ref().map(Outlet::tap));
-        calls.spawn(handle(input, responder, outlet, handler, seen.clone()));
+        if id == 1 {
+            wire.transport.lock().leave_reading_to(lane.waker().clone());
+        }
+        let writer = lane.waker().clone();
+        let write = move || writer.wake_by_ref();
+        calls.spawn(handle(input, responder, outlet, handler, seen.clone(), write));
     }
     Ok(())
 }
@@ -82,7 +97,7 @@ async fn serve_bare(socket: DuplexStream, seen: Seen) -> Result<(), h2::Error> {
     while let Some(accepted) = session.accept().await {
         let (request, responder) = accepted?;
         let input = (request.into_body(), None);
-        calls.spawn(handle(input, responder, None, Handler::Reads, seen.clone()));
+        calls.spawn(handle(input, responder, None, Handler::Reads, seen.clone(), || ()));
     }
     Ok(())
 }
@@ -93,6 +108,7 @@ async fn handle(
     outlet: Option<Outlet<Bytes>>,
     handler: Handler,
     seen: Seen,
+    write: impl Fn(),
 ) -> Option<()> {
     let id = responder.stream_id().as_u32();
     let (mut body, pump) = inbound::split(stream, tap, meter().lease(0));
@@ -106,7 +122,14 @@ async fn handle(
                 Some(Ok(bytes)) if handler == Handler::Echoes => {
                     let mut through_h2 = |bytes| response.send_data(bytes, false).ok();
                     match &outlet {
-                        Some(outlet) => outlet.send(bytes, through_h2).await?,
+                        Some(outlet) => {
+                            if bytes.len() % 2 == 0 && outlet.try_send(&bytes) {
+                                write();
+                                continue;
+                            }
+                            outlet.send(bytes);
+                            poll_fn(|it| outlet.poll_sent(it.waker(), &mut through_h2)).await?
+                        }
                         None => through_h2(bytes)?,
                     }
                 }

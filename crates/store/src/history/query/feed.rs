@@ -28,6 +28,14 @@ fn details_weight(details: Option<&Details>) -> usize {
     details.map_or(0, |it| it.cost() as usize)
 }
 
+impl FeedEvent {
+    /// How many transfers of a page it takes the room of.
+    #[inline]
+    pub fn weight(&self) -> usize {
+        1 + details_weight(self.details.as_ref())
+    }
+}
+
 /// A page that is being filled.
 pub(super) struct PageBuilder {
     query: FeedQuery,
@@ -89,7 +97,7 @@ impl PageBuilder {
 
     #[inline]
     fn add_event(&mut self, event: FeedEvent) {
-        self.transfers += 1 + details_weight(event.details.as_ref());
+        self.transfers += event.weight();
         self.page.events.push(event);
     }
 

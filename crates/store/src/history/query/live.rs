@@ -6,14 +6,16 @@
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
-use kestrel_types::{Executed, FinalBlock, Height, MemberId, Operation, Place};
+use kestrel_types::{
+    Executed, FinalBlock, Header, Height, LedgerEvent, MemberId, Operation, Place,
+};
 use parking_lot::{Mutex, RwLock};
 
 use super::{
     by_member::{FeedBlock, Members, Scope},
     cache::Decoded,
     feed::PageBuilder,
-    page::{Feed, FeedQuery},
+    page::{Feed, FeedEvent, FeedQuery},
 };
 use crate::{Disk, history::HistoryReader};
 
@@ -32,7 +34,7 @@ const REQUEST_BYTES: usize = 128;
 pub(in crate::history) struct Live {
     /// `None` while nobody follows a feed. The writer takes only this lock, so no reader holds it up.
     arrivals: Mutex<Option<Arrivals>>,
-    /// The last news, without its members. It is held while arrivals enter the window.
+    /// The last news, without its blocks. It is held while arrivals enter the window.
     told: Mutex<FeedNews>,
     window: RwLock<Window>,
 }
@@ -51,16 +53,38 @@ struct Window {
 }
 
 /// What has reached the feeds.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Default)]
 pub struct FeedNews {
     /// The newest block.
     pub newest: Height,
     /// No block above this height, up to the newest, can have revoked a key.
     pub keys_changed_at: Height,
-    /// Each reader of each event since the last news.
-    pub readers: Vec<MemberId>,
+    /// The blocks since the last news, but for any that were missed.
+    pub blocks: Vec<NewBlock>,
     /// Whether some blocks were missed, so that any member may have had an event.
     pub is_partial: bool,
+}
+
+/// A block that has reached the feeds.
+pub struct NewBlock(Decoded);
+
+impl NewBlock {
+    /// Its height.
+    pub fn height(&self) -> Height {
+        self.0.block.executed.header.height
+    }
+
+    /// All its events, by rising index.
+    pub fn events(&self) -> &[LedgerEvent] {
+        &self.0.block.executed.events
+    }
+
+    /// One of those, as a feed shows it.
+    #[inline]
+    pub fn for_feed(&self, event: &LedgerEvent) -> FeedEvent {
+        let Header { height, time, .. } = self.0.block.executed.header;
+        FeedEvent { height, time, event: *event, details: self.0.details_of(event).cloned() }
+    }
 }
 
 fn weight(executed: &Executed) -> usize {
@@ -122,7 +146,7 @@ impl FeedNews {
         (self.newest, self.keys_changed_at, self.is_partial) = (height, height, true);
     }
 
-    fn add(&mut self, Executed { header, body, events, .. }: &Executed) {
+    fn add(&mut self, Executed { header, body, .. }: &Executed) {
         if header.height != self.newest.next() {
             self.miss_through(header.height);
         }
@@ -131,7 +155,6 @@ impl FeedNews {
             self.keys_changed_at = header.height;
         }
         self.newest = header.height;
-        events.iter().for_each(|event| event.readers().for_each(|it| self.readers.push(it)));
     }
 }
 
@@ -167,13 +190,14 @@ impl<D: Disk> HistoryReader<D> {
                 let decoded = Decoded::new(FinalBlock { executed, certificate: None });
                 let block = FeedBlock::new(&decoded, scope.clone());
                 window.write().push(block, self.shared.options.live_bytes_max);
+                news.blocks.push(NewBlock(decoded));
             }
         }
         if news.newest < newest {
             news.miss_through(newest);
         }
         let is_partial = mem::take(&mut news.is_partial);
-        FeedNews { readers: mem::take(&mut news.readers), is_partial, ..*news }
+        FeedNews { blocks: mem::take(&mut news.blocks), is_partial, ..*news }
     }
 
     /// The height of the newest block that was appended with an event, or zero.

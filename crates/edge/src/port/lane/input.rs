@@ -1,0 +1,157 @@
+//! From a group's sockets to the replica. A visit takes one message of each stream, or what is left of it.
+
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use kestrel_admission::Unverified;
+use kestrel_net::budget::{Stopwatch, Work};
+
+use super::{
+    Side,
+    line::{Exit, HotSubmit, Lent, Line, State, Visit},
+};
+use crate::{
+    grpc::decode_submit,
+    service::{Outlook, Service},
+};
+
+/// A line's further streams wait for its next visit once this one has taken so long.
+const READING_MAX: Duration = Duration::from_micros(200);
+/// Likewise its further batches, once it has had so many bytes admitted.
+const ADMITTED_BYTES_MAX: usize = 32 << 10;
+
+pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a>>) {
+    let mut group = Vec::with_capacity(super::GROUP_MAX);
+    for mut visit in visits {
+        visit.spend(Work::Settling, read);
+        group.push(visit);
+    }
+    verify(&mut group);
+    // The replica may have been closed meanwhile.
+    let (outlook, watch) = (service.outlook(), Stopwatch::start());
+    let mut admitted = Vec::with_capacity(group.len());
+    service.with_admission(|now, control| {
+        for (nth, visit) in group.iter_mut().enumerate() {
+            let mut room = ADMITTED_BYTES_MAX;
+            for (position, submit) in streams(&mut visit.state).enumerate() {
+                while room > 0
+                    && let Some(verdict) = submit.stream.admit(&outlook, now, control)
+                {
+                    room = room.saturating_sub(verdict.weight_bytes());
+                    admitted.push((nth, position, verdict));
+                }
+            }
+            if room == 0 {
+                visit.line.waker(Side::Input).wake_by_ref();
+            }
+        }
+    });
+    let (share, now) = (watch.cpu_time() / admitted.len().max(1) as u32, Instant::now());
+    let mut admitted = admitted.into_iter().peekable();
+    for (nth, mut visit) in group.into_iter().enumerate() {
+        let count = visit.spend(Work::Settling, |line, state| {
+            let mut count = 0;
+            while let Some((_, position, verdict)) = admitted.next_if(|it| it.0 == nth) {
+                state.submits[position].stream.stream.forward(verdict);
+                count += 1;
+            }
+            state.submits.iter_mut().for_each(|submit| go_on(line, submit, &outlook));
+            count
+        });
+        visit.charge(now, share * count);
+        visit.end(now);
+    }
+}
+
+fn streams(state: &mut State) -> impl Iterator<Item = &mut HotSubmit> {
+    state.submits.iter_mut().map(|it| &mut it.stream)
+}
+
+fn read(line: &Line, state: &mut State) {
+    let (waker, quota) = (line.waker(Side::Input), &line.connection.read_quota);
+    line.transport.lock().read(waker, || line.connection.end_quantum());
+    // A socket that has changed its watcher has forgotten who waits to write.
+    if quota.is_blocked.load(Relaxed) {
+        line.output_waker().wake_by_ref();
+    }
+    let (mut context, arrived_at) = (Context::from_waker(waker), quota.input.since());
+    streams(state).for_each(|submit| submit.pump.poll_on_lane(&context, arrived_at));
+    let began = (state.submits.len() > 1).then(Instant::now);
+    let last = state.submits.iter_mut().position(|submit| {
+        read_on_lane(submit, &mut context);
+        began.is_some_and(|at| at.elapsed() > READING_MAX)
+    });
+    if let Some(last) = last {
+        state.submits.rotate_left(last + 1);
+        waker.wake_by_ref();
+    }
+}
+
+/// Says whether it has read anything.
+fn read_on_lane(
+    Lent { stream, exit, .. }: &mut Lent<HotSubmit>,
+    context: &mut Context<'_>,
+) -> bool {
+    let has_read = exit.is_none() && stream.read(context);
+    if !has_read && exit.is_none() && stream.responses.call.is_large_due() {
+        *exit = Some(Exit::Slow);
+    }
+    has_read
+}
+
+/// Checks the next signature of each stream, and has each pay an equal part.
+fn verify(group: &mut [Visit<'_>]) {
+    let (mut owners, mut signatures) = (Vec::new(), Vec::new());
+    for (nth, visit) in group.iter_mut().enumerate() {
+        for (position, submit) in streams(&mut visit.state).enumerate() {
+            if let Some(signature) = submit.stream.next_signature() {
+                owners.push((nth, position));
+                signatures.push(signature);
+            }
+        }
+    }
+    if signatures.is_empty() {
+        return;
+    }
+    let watch = Stopwatch::start();
+    let verdicts = Unverified::verify_all(&signatures);
+    let (share, now) = (watch.cpu_time() / signatures.len() as u32, Instant::now());
+    for ((nth, position), verdict) in owners.into_iter().zip(verdicts) {
+        group[nth].charge(now, share);
+        group[nth].state.submits[position].stream.stream.verified(verdict);
+    }
+}
+
+/// Queues the line again for whatever the stream has left to do.
+fn go_on(line: &Line, submit: &mut Lent<HotSubmit>, outlook: &Outlook) {
+    let waker = line.waker(Side::Input);
+    let has_read =
+        submit.stream.is_held_back && read_on_lane(submit, &mut Context::from_waker(waker));
+    let stream = &submit.stream.stream;
+    if has_read || stream.needs_verifying() {
+        waker.wake_by_ref();
+    }
+    if stream.has_news(outlook) && submit.stream.responses.has_room() {
+        line.output_waker().wake_by_ref();
+    }
+}
+
+impl HotSubmit {
+    /// Gives the stream its next message, if it has room for that, and says whether it did. So a client that stops
+    /// reading stops being read, and what it can leave unread is bounded by what it had in flight.
+    pub(in crate::port) fn read(&mut self, context: &mut Context<'_>) -> bool {
+        self.is_held_back = true;
+        if !self.stream.has_room() || !self.responses.has_room() {
+            return false;
+        }
+        let Poll::Ready(message) = self.messages.poll_next(context, decode_submit) else {
+            self.is_held_back = false;
+            return false;
+        };
+        self.stream.receive(message);
+        true
+    }
+}

@@ -1,0 +1,249 @@
+//! A connection as its lane sees it: the transport, and the streams that their tasks have left to the lane.
+
+use std::{
+    pin::Pin,
+    sync::{Arc, Weak, atomic::AtomicBool},
+    task::{Context, Waker},
+    time::{Duration, Instant},
+};
+
+use kestrel_api::Problem;
+use kestrel_net::{
+    arrival,
+    budget::{CpuBudget, Meter, Work},
+    gate::Gate,
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{
+    sync::oneshot,
+    task::{JoinSet, coop::unconstrained},
+    time::{Sleep, sleep_until},
+};
+
+use super::{Lane, Side, Wakeup, serve};
+use crate::{
+    port::{
+        call::Chunk,
+        connection::Connection,
+        inbound::{Inbound, Pump},
+        messages::Messages,
+        responses::Responses,
+        socket::Socket,
+        upload::Upload,
+        wire::Transport,
+    },
+    service::{Feed, Service, SubmitStream},
+};
+
+pub(in crate::port) struct Line {
+    pub(super) connection: Arc<Connection>,
+    pub(super) transport: Arc<Mutex<Transport<Socket, Chunk>>>,
+    /// For each [`Side`].
+    wakers: [Waker; 2],
+    service: Arc<Service>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    pub(super) submits: Vec<Lent<HotSubmit>>,
+    pub(super) feeds: Vec<Lent<HotFeed>>,
+    /// Stands before all that seldom happens to a stream. It wakes the output side.
+    pub(super) alerts: Gate,
+    /// Wakes the output side by the earliest deadline, or sooner. Most deadlines move before they come.
+    timer: Option<(Instant, Pin<Box<Sleep>>)>,
+    /// Holds the task that waits for the member's turn at the CPU, if one does.
+    debt: Option<JoinSet<()>>,
+}
+
+/// A stream that the lane has from its task.
+pub(super) struct Lent<T> {
+    pub(super) stream: T,
+    /// Once set, the stream is left alone, and goes back at the end of the visit.
+    pub(super) exit: Option<Exit>,
+    task: oneshot::Sender<(T, Exit)>,
+}
+
+/// Why a stream goes back to its task.
+pub(in crate::port) enum Exit {
+    /// Its next step must not hold up the lane.
+    Slow,
+    Ended(Result<(), Problem>),
+    Reset,
+}
+
+pub(in crate::port) struct HotSubmit {
+    pub(super) stream: SubmitStream,
+    pub(super) pump: Arc<Pump<Chunk>>,
+    pub(super) messages: Messages<Upload<Inbound>>,
+    pub(in crate::port) responses: Responses,
+    /// Whether its input may go on only after a response.
+    pub(super) is_held_back: bool,
+}
+
+pub(in crate::port) struct HotFeed {
+    pub(in crate::port) feed: Feed,
+    pub(in crate::port) responses: Responses,
+}
+
+/// A line that one thread is serving.
+pub(super) struct Visit<'a> {
+    pub(super) line: &'a Line,
+    pub(super) state: MutexGuard<'a, State>,
+}
+
+impl HotSubmit {
+    pub(in crate::port) fn new(
+        stream: SubmitStream,
+        pump: Arc<Pump<Chunk>>,
+        messages: Messages<Upload<Inbound>>,
+        responses: Responses,
+    ) -> Self {
+        Self { stream, pump, messages, responses, is_held_back: false }
+    }
+}
+
+impl Line {
+    /// From now on a lane reads the `transport`. The connection must be a member's.
+    pub(in crate::port) fn open(
+        lanes: &Arc<[Lane]>,
+        connection: &Arc<Connection>,
+        transport: &Arc<Mutex<Transport<Socket, Chunk>>>,
+    ) -> Arc<Self> {
+        let line = Arc::new_cyclic(|line| Self {
+            connection: connection.clone(),
+            transport: transport.clone(),
+            wakers: [Side::Input, Side::Output].map(|side| {
+                let (line, seat, lanes) = (line.clone(), connection.seat.clone(), lanes.clone());
+                Arc::new(Wakeup { is_queued: AtomicBool::new(false), side, line, seat, lanes })
+                    .into()
+            }),
+            service: lanes[0].service.clone(),
+            state: Mutex::default(),
+        });
+        transport.lock().leave_reading_to(line.waker(Side::Input).clone());
+        line
+    }
+
+    pub(super) fn waker(&self, side: Side) -> &Waker {
+        &self.wakers[side as usize]
+    }
+
+    /// Has the lane look for answers and events, and write the transport.
+    pub(in crate::port) fn output_waker(&self) -> &Waker {
+        self.waker(Side::Output)
+    }
+
+    pub(super) fn cpu(&self, work: Work) -> &CpuBudget {
+        self.connection.meter.cpu(work)
+    }
+
+    /// Leaves the stream to the lane. Dropping the future drops the stream.
+    pub(in crate::port) async fn serve_submit(&self, it: HotSubmit) -> Option<(HotSubmit, Exit)> {
+        self.lend(it, |state| &mut state.submits).await
+    }
+
+    /// Likewise. The feed must be live.
+    pub(in crate::port) async fn serve_feed(&self, it: HotFeed) -> Option<(HotFeed, Exit)> {
+        self.lend(it, |state| &mut state.feeds).await
+    }
+
+    async fn lend<T>(&self, stream: T, list: List<T>) -> Option<(T, Exit)> {
+        let (task, returned) = oneshot::channel();
+        let mut loan = Loan { line: self, list, returned };
+        {
+            let state = &mut *self.state.lock();
+            list(state).reserve_exact(1);
+            list(state).push(Lent { stream, exit: None, task });
+            state.alerts.open();
+        }
+        self.wakers.iter().for_each(Waker::wake_by_ref);
+        (&mut loan.returned).await.ok()
+    }
+
+    /// `None` if the line cannot be served now. It then will be later.
+    pub(super) fn visit(self: &Arc<Self>, side: Side) -> Option<Visit<'_>> {
+        // To wait could deadlock two lanes while lines move between them.
+        let Some(mut state) = self.state.try_lock() else {
+            self.waker(side).wake_by_ref();
+            return None;
+        };
+        if state.debt.is_none() && !self.cpu(Work::Settling).is_free() {
+            let turn = serve_in_turn(Arc::downgrade(self), self.connection.meter.clone());
+            state.debt.insert(JoinSet::new()).spawn(arrival::scope(Instant::now(), turn));
+        }
+        state.debt.is_none().then(|| Visit { line: self, state })
+    }
+}
+
+/// Serves a line by itself, when its member's turn has come.
+async fn serve_in_turn(line: Weak<Line>, meter: Arc<Meter>) {
+    let turn = meter.cpu(Work::Settling).exclusive_turn().await;
+    // Each step charges for itself.
+    meter.spend(turn, &mut || ());
+    let Some(line) = line.upgrade() else { return };
+    line.state.lock().debt.take().into_iter().for_each(|mut own| own.detach_all());
+    let visit = || std::iter::once(Visit { line: &line, state: line.state.lock() });
+    unconstrained(async {
+        [Side::Input, Side::Output].into_iter().for_each(|it| serve(&line.service, it, visit()));
+    })
+    .await;
+}
+
+type List<T> = fn(&mut State) -> &mut Vec<Lent<T>>;
+
+/// Takes its stream off the line when the stream's task ends.
+struct Loan<'a, T> {
+    line: &'a Line,
+    list: List<T>,
+    returned: oneshot::Receiver<(T, Exit)>,
+}
+
+impl<T> Drop for Loan<'_, T> {
+    fn drop(&mut self) {
+        if !self.returned.is_terminated() {
+            self.returned.close();
+            (self.list)(&mut self.line.state.lock()).retain(|lent| !lent.task.is_closed());
+        }
+    }
+}
+
+impl Visit<'_> {
+    /// Runs a step, and charges for it.
+    pub(super) fn spend<T>(&mut self, work: Work, step: impl FnOnce(&Line, &mut State) -> T) -> T {
+        self.line.cpu(work).spend(|| step(self.line, &mut self.state)).0
+    }
+
+    /// Charges for its part of a step that the group took together.
+    pub(super) fn charge(&self, now: Instant, share: Duration) {
+        self.line.cpu(Work::Settling).charge(now, share);
+    }
+
+    /// Returns the streams that have an exit, and sets the timer for the others.
+    pub(super) fn end(mut self, now: Instant) {
+        let State { submits, feeds, timer, .. } = &mut *self.state;
+        give_back(submits);
+        give_back(feeds);
+        // A stream that has no room is woken when it has.
+        let keep_alives = submits.iter().map(|it| &it.stream).filter(|it| it.responses.has_room());
+        let silences = feeds.iter().map(|it| &it.stream).filter(|it| it.responses.has_room());
+        let keep_alives = keep_alives.filter_map(|it| it.stream.keep_alive_at());
+        let deadline = keep_alives.chain(silences.filter_map(|it| it.feed.silent_until())).min();
+        if let Some(deadline) = deadline
+            && timer.as_ref().is_none_or(|(at, _)| deadline < *at || *at <= now)
+        {
+            // A new timer, since the old one may belong to a lane that the line has left.
+            let (_, sleep) = timer.insert((deadline, Box::pin(sleep_until(deadline.into()))));
+            let waker = self.line.output_waker();
+            if sleep.as_mut().poll(&mut Context::from_waker(waker)).is_ready() {
+                waker.wake_by_ref();
+            }
+        }
+    }
+}
+
+fn give_back<T>(streams: &mut Vec<Lent<T>>) {
+    for Lent { stream, exit, task } in streams.extract_if(.., |it| it.exit.is_some()) {
+        _ = task.send((stream, exit.expect("it has one")));
+    }
+}

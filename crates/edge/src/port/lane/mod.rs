@@ -1,0 +1,154 @@
+//! The loop in which a lane serves its members' open `Submit` and `Feed` streams.
+//!
+//! It is a reactor, and one task. A stream has no task of its own that runs for a message. Whatever has news for a
+//! connection puts its [`Line`] in one of the lane's two queues, and the lane takes lines from those in groups:
+//!
+//! ```text
+//! input    read each socket, and decode a message; check all the signatures together; admit all under one lock
+//! output   collect each stream's answers and events; word all responses under one lock; write each socket once
+//! ```
+//!
+//! Each step is charged to its member's CPU budget. A line whose member is in debt leaves the group, and waits for its
+//! turn beside the member's calls.
+
+mod input;
+mod line;
+mod output;
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    task::{Poll, Wake, Waker},
+    time::{Duration, Instant},
+};
+
+use futures_util::future::poll_fn;
+use kestrel_net::{
+    arrival,
+    lanes::{Lanes, Seat},
+};
+use parking_lot::Mutex;
+use tokio::task::{coop::unconstrained, yield_now};
+
+pub(super) use self::line::{Exit, HotFeed, HotSubmit, Line};
+use crate::service::Service;
+
+/// Enough signatures to fill the processor's vectors several times, and few enough to hold a lock briefly.
+const GROUP_MAX: usize = 32;
+/// After this long the lane lets the thread's other tasks run, and its timers and sockets be polled.
+const TIME_SLICE: Duration = Duration::from_micros(500);
+
+pub(super) struct Lane {
+    service: Arc<Service>,
+    ready: Mutex<Ready>,
+}
+
+#[derive(Default)]
+struct Ready {
+    /// For each [`Side`].
+    queues: [VecDeque<Arc<Wakeup>>; 2],
+    /// Set while the lane has nothing to do.
+    task: Option<Waker>,
+}
+
+#[derive(Clone, Copy)]
+enum Side {
+    Input,
+    Output,
+}
+
+/// The waker of one side of a line. It queues the line on whichever lane its seat is on by then.
+struct Wakeup {
+    is_queued: AtomicBool,
+    side: Side,
+    line: Weak<Line>,
+    seat: Seat,
+    lanes: Arc<[Lane]>,
+}
+
+/// Starts the loop of each lane.
+pub(super) fn start(threads: &Lanes, service: &Arc<Service>) -> Arc<[Lane]> {
+    let new = |_| Lane { service: service.clone(), ready: Mutex::default() };
+    let lanes = Arc::<[Lane]>::from_iter(threads.runtimes().iter().map(new));
+    for (nth, runtime) in threads.runtimes().iter().enumerate() {
+        let lanes = lanes.clone();
+        // Tokio would otherwise fail the polls of sockets after a hundred or so.
+        let run = unconstrained(async move { lanes[nth].run().await });
+        runtime.spawn(arrival::scope(Instant::now(), run));
+    }
+    lanes
+}
+
+impl Lane {
+    async fn run(&self) {
+        let (mut group, mut began) = (Vec::new(), Instant::now());
+        loop {
+            let mut lengths = self.lengths();
+            if lengths == [0, 0] {
+                poll_fn(|context| self.poll_ready(context.waker())).await;
+                (lengths, began) = (self.lengths(), Instant::now());
+            }
+            // Input comes first, since it has the whole pipeline ahead of it.
+            for side in [Side::Input, Side::Output] {
+                for _ in 0..lengths[side as usize].div_ceil(GROUP_MAX) {
+                    self.take_group(side, &mut group);
+                    serve(&self.service, side, group.iter().filter_map(|line| line.visit(side)));
+                    group.clear();
+                    if began.elapsed() > TIME_SLICE {
+                        yield_now().await;
+                        began = Instant::now();
+                    }
+                }
+            }
+        }
+    }
+
+    fn lengths(&self) -> [usize; 2] {
+        self.ready.lock().queues.each_ref().map(VecDeque::len)
+    }
+
+    fn poll_ready(&self, task: &Waker) -> Poll<()> {
+        let ready = &mut *self.ready.lock();
+        if ready.queues.iter().any(|queue| !queue.is_empty()) {
+            return Poll::Ready(());
+        }
+        ready.task = Some(task.clone());
+        Poll::Pending
+    }
+
+    fn take_group(&self, side: Side, group: &mut Vec<Arc<Line>>) {
+        let queue = &mut self.ready.lock().queues[side as usize];
+        for wakeup in queue.drain(..queue.len().min(GROUP_MAX)) {
+            wakeup.is_queued.swap(false, SeqCst);
+            group.extend(wakeup.line.upgrade());
+        }
+    }
+}
+
+/// Each visit begins only when the first step of the last has been charged.
+fn serve<'a>(service: &Service, side: Side, visits: impl Iterator<Item = line::Visit<'a>>) {
+    match side {
+        Side::Input => input::serve(service, visits),
+        Side::Output => output::serve(service, visits),
+    }
+}
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if self.is_queued.swap(true, SeqCst) {
+            return;
+        }
+        let mut ready = self.lanes[self.seat.lane()].ready.lock();
+        ready.queues[self.side as usize].push_back(self.clone());
+        let task = ready.task.take();
+        drop(ready);
+        task.into_iter().for_each(Waker::wake);
+    }
+}
