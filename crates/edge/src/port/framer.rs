@@ -18,6 +18,7 @@ use std::{
 use bytes::{Buf, BufMut, BytesMut};
 
 use super::{
+    credit::{CREDIT_BYTES_MAX, CallersWindows},
     frame::{self, Head, broken},
     hpack,
 };
@@ -34,11 +35,7 @@ const IDLE_BUFFER_BYTES_MAX: usize = 2 << 10;
 /// Window is returned in lumps of at least this size.
 const RETURNED_BYTES_MIN: usize = 32 << 10;
 
-/// The least credit that a stream draws. The caller takes unused credit for open window, so it must be far less than
-/// the part of a window at which any caller returns the rest.
-const CREDIT_BYTES_MIN: usize = 4 << 10;
-pub(super) const CREDIT_BYTES_MAX: usize = 64 << 10;
-/// For the same reason, further streams of a connection go through `h2`.
+/// Further streams of a connection go through `h2`, since the caller takes unused credit for open window.
 const HOT_STREAMS_MAX: usize = 2;
 /// A stream is made hot as soon as `h2` has read its headers, so only the newest need be remembered.
 const CANDIDATES_MAX: usize = 32;
@@ -58,6 +55,7 @@ pub(super) struct Framer<B> {
     hot: Vec<Hot<B>>,
     /// The connection's window for the input of all tapped streams.
     receive_window: ReceiveWindow,
+    callers_windows: CallersWindows,
     /// What `h2` is owed of the connection's send window.
     refund: usize,
     /// What `h2` has yet to write of its present frame, and the stream if that is filler.
@@ -141,6 +139,7 @@ impl<B: Buf> Framer<B> {
             newest_stream: 0,
             hot: Vec::new(),
             receive_window: ReceiveWindow::default(),
+            callers_windows: CallersWindows::default(),
             refund: 0,
             h2_rest: (0, None),
             output: Vec::new(),
@@ -187,7 +186,8 @@ impl<B: Buf> Framer<B> {
         };
         // A tap may go while its frame arrives.
         let is_begun = self.partial.len() > frame::HEAD_BYTES;
-        let whole = Head::parse(start).filter(|head| is_begun || is_tapped(head));
+        let whole = Head::parse(start)
+            .filter(|head| is_begun || is_tapped(head) || CallersWindows::is_told_by(*head));
         frame::HEAD_BYTES + whole.map_or(0, |head| head.length)
     }
 
@@ -205,7 +205,7 @@ impl<B: Buf> Framer<B> {
                 }
             }
             frame::RST_STREAM => self.close(head.stream),
-            _ => {}
+            _ => self.callers_windows.note(head, payload),
         }
         self.note_end_of_input(head);
         self.to_h2.push(bytes)
@@ -409,6 +409,7 @@ impl<B: Buf> Framer<B> {
 
     /// Pending while the stream waits for room, or for credit that it has drawn.
     pub(super) fn poll_sent(&mut self, id: u32, writer: &Waker) -> Poll<Step> {
+        let bytes_min = self.callers_windows.credit_bytes();
         let Some(hot) = self.hot(id) else { return Poll::Ready(Step::Stop) };
         let Some(unsent) = &hot.unsent else { return Poll::Ready(Step::GoOn) };
         let lacking = unsent.remaining().saturating_sub(hot.credit + hot.filler);
@@ -416,7 +417,7 @@ impl<B: Buf> Framer<B> {
             hot.writer = Some(writer.clone());
             return Poll::Pending;
         }
-        let bytes = lacking.clamp(CREDIT_BYTES_MIN, CREDIT_BYTES_MAX);
+        let bytes = lacking.clamp(bytes_min, CREDIT_BYTES_MAX);
         hot.filler += bytes;
         Poll::Ready(Step::DrawCredit(bytes))
     }

@@ -18,6 +18,7 @@
 
 mod call;
 mod connection;
+mod credit;
 mod frame;
 mod framer;
 mod head;

@@ -18,7 +18,10 @@ use kestrel_net::{budget::Lease, gate::Gate};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::framer::{CREDIT_BYTES_MAX, Framer, Step};
+use super::{
+    credit::CREDIT_BYTES_MAX,
+    framer::{Framer, Step},
+};
 
 const READ_BYTES_MAX: usize = 4 << 10;
 /// The task yields after this many writes.

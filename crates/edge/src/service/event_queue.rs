@@ -9,6 +9,7 @@ use kestrel_net::budget::Lease;
 use kestrel_store::history::FeedEvent;
 use kestrel_types::{Height, Place};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// Keeps a page to about 200 KiB.
 pub(super) const PAGE_TRANSFERS_MAX: usize = 1024;
@@ -26,6 +27,8 @@ struct State {
     /// The feed's cursor, which may be ahead of this replica. No event lies before it.
     from: Place,
     events: Vec<FeedEvent>,
+    /// When the first was pushed.
+    since: Instant,
     /// What they take of a page's room.
     weight: usize,
     details_bytes: usize,
@@ -53,15 +56,19 @@ impl EventQueue {
     /// Its `lane` is woken when events are due, or it breaks.
     pub(super) fn new(from: Place, lane: Waker, lease: Lease) -> Self {
         let (events, weight, details_bytes, is_due, is_broken) = Default::default();
-        let state = State { from, events, weight, details_bytes, is_due, is_broken, lease };
+        let since = Instant::now();
+        let state = State { from, events, since, weight, details_bytes, is_due, is_broken, lease };
         Self { lane, state: Mutex::new(state) }
     }
 
     /// Adds an event that follows all the others.
-    pub(super) fn push(&self, event: FeedEvent) {
+    pub(super) fn push(&self, event: FeedEvent, now: Instant) {
         let mut state = self.state.lock();
         if state.is_broken || place(&event) < state.from {
             return;
+        }
+        if state.events.is_empty() {
+            state.since = now;
         }
         state.count(&event);
         state.events.push(event);
@@ -89,8 +96,14 @@ impl EventQueue {
         self.lane.wake_by_ref();
     }
 
-    /// Has the lane send the events, and says whether there are any.
-    pub(super) fn make_due(&self) -> bool {
+    /// Since when events have waited, and how many they are.
+    pub(super) fn waiting(&self) -> Option<(Instant, usize)> {
+        let state = self.state.lock();
+        (!state.events.is_empty()).then(|| (state.since, state.events.len()))
+    }
+
+    /// Has the lane send the events, if there are any.
+    pub(super) fn make_due(&self) {
         let mut state = self.state.lock();
         let has_events = !state.events.is_empty();
         state.is_due = has_events;
@@ -98,7 +111,6 @@ impl EventQueue {
         if has_events {
             self.lane.wake_by_ref();
         }
-        has_events
     }
 
     pub(super) fn queued(&self) -> Queued {

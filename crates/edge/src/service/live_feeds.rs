@@ -8,7 +8,8 @@
 //! [queue](super::event_queue), from which they also leave with any response on its connection.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap},
     mem,
     sync::{
         Arc,
@@ -73,8 +74,8 @@ struct Followers {
     members: HashMap<MemberId, Follower, foldhash::fast::RandomState>,
     /// Whether the history is yet to be told of a change in what is followed.
     has_changed: bool,
-    /// The members that have events, each with the time of the first. One that has gone out of turn keeps its place.
-    queue: VecDeque<(MemberId, Instant)>,
+    /// The members that have events, by the time of the first. One that has gone out of turn keeps its place.
+    queue: BinaryHeap<Reverse<(Instant, MemberId)>>,
     /// The time that the turns so far have used up.
     turns_until: Option<Instant>,
     /// All news up to this height has been taken, and feeds may read that far.
@@ -198,12 +199,24 @@ impl Drop for Attachment {
 }
 
 impl Follower {
-    /// Says whether that has used a turn. It has not if responses have taken all its live feeds' events along.
-    fn wake(&mut self, cleared: Height) -> bool {
+    fn wake(&mut self, cleared: Height) {
         self.events_waiting = 0;
         self.cleared.send_replace(cleared);
-        let has_others = self.queues.is_empty() || !self.cleared.is_closed();
-        self.queues.iter().fold(has_others, |is_used, queue| queue.make_due() | is_used)
+        self.queues.iter().for_each(|queue| queue.make_due());
+    }
+
+    /// If it has only live feeds, this forgets the events that responses have taken along, and says since when the
+    /// others have waited.
+    fn recount(&mut self, cleared: Height) -> Option<Instant> {
+        if self.queues.is_empty() || !self.cleared.is_closed() {
+            return None;
+        }
+        // A reader that comes later must not wait for those.
+        self.cleared.send_if_modified(|it| (*it = cleared, false).1);
+        let waiting = self.queues.iter().filter_map(|queue| queue.waiting());
+        let (since, count) = waiting.min().unzip();
+        self.events_waiting = count.unwrap_or(0) as u32;
+        since
     }
 }
 
@@ -247,7 +260,7 @@ impl Followers {
             for event in block.events() {
                 for member in event.readers() {
                     let queues = self.note_event(member, now, &mut full);
-                    queues.iter().for_each(|queue| queue.push(block.for_feed(event)));
+                    queues.iter().for_each(|queue| queue.push(block.for_feed(event), now));
                 }
             }
         }
@@ -257,7 +270,11 @@ impl Followers {
 
     fn wake_out_of_turn(&mut self, full: Vec<MemberId>) {
         for member in full {
-            self.members.entry(member).and_modify(|it| _ = it.wake(self.cleared));
+            let Some(follower) = self.members.get_mut(&member) else { continue };
+            follower.recount(self.cleared);
+            if follower.events_waiting >= self.events_max {
+                follower.wake(self.cleared);
+            }
         }
     }
 
@@ -272,7 +289,7 @@ impl Followers {
         let Some(follower) = self.members.get_mut(&member) else { return &[] };
         follower.events_waiting += 1;
         if !mem::replace(&mut follower.is_queued, true) {
-            self.queue.push_back((member, now));
+            self.queue.push(Reverse((now, member)));
         }
         if follower.events_waiting == self.events_max {
             full.push(member);
@@ -286,12 +303,18 @@ impl Followers {
         let earliest = now.checked_sub(UNUSED_MAX).unwrap_or(now);
         let until =
             self.turns_until.insert(self.turns_until.map_or(earliest, |it| it.max(earliest)));
-        while let Some((member, _)) =
-            self.queue.pop_front_if(|(_, since)| *until < now || *since + wait_max <= now)
+        while let Some(&Reverse((since, member))) = self.queue.peek()
+            && (*until < now || since + wait_max <= now)
         {
+            self.queue.pop();
             let Some(follower) = self.members.get_mut(&member) else { continue };
+            if let Some(later) = follower.recount(self.cleared).filter(|it| *it > since) {
+                self.queue.push(Reverse((later, member)));
+                continue;
+            }
             follower.is_queued = false;
-            if follower.events_waiting > 0 && follower.wake(self.cleared) {
+            if follower.events_waiting > 0 {
+                follower.wake(self.cleared);
                 *until = now.min(*until + turn);
             }
         }
