@@ -9,6 +9,7 @@ mod history;
 mod hostile;
 mod http;
 mod limits;
+mod live_feeds;
 mod schemathesis;
 mod stream;
 mod waiting;

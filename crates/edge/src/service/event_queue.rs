@@ -170,3 +170,77 @@ impl State {
         self.lease.resize(bytes.saturating_sub(UNLEASED_BYTES).next_multiple_of(UNLEASED_BYTES));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+
+    use kestrel_net::{
+        budget::{Budgets, Capacity, ConnectionHandle, CpuBudget, Meter, Slots},
+        usage::Usage,
+    };
+    use kestrel_types::*;
+
+    use super::*;
+
+    fn at(height: u64, index: u32) -> Place {
+        Place { height: Height(height), index }
+    }
+
+    fn open(from: Place) -> (EventQueue, Arc<Meter>) {
+        let capacity = Capacity { members_connections: 1, settling_threads: 1 };
+        let cpu = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
+        let handle = ConnectionHandle::new(Ipv4Addr::LOCALHOST.into());
+        let budgets = Budgets::new(capacity, Slots::new(1, 1), cpu);
+        let meter = Meter::open(&budgets, Usage::default(), handle);
+        (EventQueue::new(from, Waker::noop().clone(), meter.lease(0)), meter)
+    }
+
+    fn event(Place { height, index }: Place) -> FeedEvent {
+        let (kind, reference) = (EventKind::HoldExpired(HoldId(1)), Default::default());
+        let (payer, payee, currency) = (MemberId(1), MemberId(1), Currency::EUR);
+        let (from, to, amount) = (AccountId(1), AccountId(2), Amount(3));
+        let event =
+            LedgerEvent { index, kind, payer, payee, from, to, amount, currency, reference };
+        FeedEvent { height, time: Timestamp(0), event, details: None }
+    }
+
+    fn push(queue: &EventQueue, places: impl IntoIterator<Item = Place>) {
+        places.into_iter().for_each(|place| queue.push(event(place), Instant::now()));
+    }
+
+    fn take(queue: &EventQueue, through: u64) -> Option<(Vec<Place>, Place)> {
+        queue.take(Height(through), |events| events.iter().map(place).collect())
+    }
+
+    #[test]
+    fn a_page_holds_nothing_before_the_cursor_or_above_what_is_cleared() {
+        let (queue, _) = open(at(5, 2));
+        push(&queue, [at(4, 9), at(5, 1)]);
+        assert_eq!((queue.queued(), take(&queue, 4)), (Queued::Nothing, Some((vec![], at(5, 2)))));
+        push(&queue, [at(5, 2), at(7, 0)]);
+        assert_eq!(take(&queue, 6), Some((vec![at(5, 2)], at(7, 0))));
+        assert_eq!(queue.queued(), Queued::Waiting);
+        queue.make_due();
+        assert_eq!(
+            (queue.queued(), take(&queue, 9)),
+            (Queued::Due, Some((vec![at(7, 0)], at(10, 0))))
+        );
+    }
+
+    #[test]
+    fn a_long_queue_is_charged_and_cut_into_pages_and_a_longer_one_breaks() {
+        let (queue, meter) = open(at(1, 0));
+        push(&queue, (0..WEIGHT_MAX as u32 - 1).map(|index| at(2, index)));
+        queue.prepend(vec![event(at(1, 7))]);
+        assert!(meter.held_bytes() + UNLEASED_BYTES >= WEIGHT_MAX * size_of::<FeedEvent>());
+        let (page, next) = take(&queue, 2).unwrap();
+        assert_eq!((page.len(), page[0], next), (PAGE_TRANSFERS_MAX, at(1, 7), at(2, 1023)));
+        assert_eq!(queue.queued(), Queued::Due);
+        push(&queue, (0..=PAGE_TRANSFERS_MAX as u32).map(|index| at(3, index)));
+        assert_eq!(
+            (queue.queued(), take(&queue, 3), meter.held_bytes()),
+            (Queued::Broken, None, 0)
+        );
+    }
+}

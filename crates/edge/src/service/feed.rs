@@ -293,14 +293,14 @@ impl Feed {
     pub(crate) fn live_page(
         &mut self,
         outlook: &Outlook,
-        can_send: bool,
+        can_send: impl Fn() -> bool,
         is_writing: bool,
     ) -> Result<LivePage, Problem> {
         let Some(live) = &self.live else { return Ok(LivePage::Behind) };
         let (queue, is_silent) = (&live.attachment.queue, outlook.now >= live.silent_until);
         let queued = queue.queued();
         let is_due = matches!(queued, Queued::Due | Queued::Broken) || live.revocation.is_none();
-        if !(is_due || is_silent || queued == Queued::Waiting && is_writing && can_send) {
+        if !(is_due || is_silent || queued == Queued::Waiting && is_writing && can_send()) {
             return Ok(LivePage::NotDue);
         }
         let through = self.service.live_feeds.cleared();
@@ -309,7 +309,9 @@ impl Feed {
             return Err(bad_key());
         }
         let take = || queue.take(through, |events| with_events(events, self.takes_columns));
-        let Some((page, next)) = can_send.then(take).flatten() else { return Ok(LivePage::Behind) };
+        let Some((page, next)) = can_send().then(take).flatten() else {
+            return Ok(LivePage::Behind);
+        };
         if is_empty(&page) && !is_silent {
             return Ok(LivePage::NotDue);
         } else if !is_empty(&page) && !self.is_confirmed() {

@@ -59,7 +59,7 @@ use kestrel_types::MemberKey;
 pub(crate) use self::{
     access::bearer,
     feed::{Feed, LivePage},
-    submit_stream::{Due, Outlook, SubmitStream},
+    submit_stream::{Due, Outlook, SubmitStream, Verdict},
 };
 use self::{
     balances::Rewinds,

@@ -181,6 +181,11 @@ impl SubmitStream {
         self.resize_lease();
     }
 
+    /// Whether a batch waits to be [admitted](Self::admit).
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.session.is_waiting()
+    }
+
     /// Whether the next batch waits for the check of its signature.
     pub(crate) fn needs_verifying(&self) -> bool {
         self.failure.is_none() && self.session.needs_verifying()

@@ -191,9 +191,24 @@ impl Stopwatch {
         Self { started, thread_time: reading.1 }
     }
 
+    /// When it was started, or last [lapped](Self::lap).
+    pub fn started(&self) -> Instant {
+        self.started
+    }
+
+    /// The CPU time since the start, and starts anew. It reads the wall clock once.
+    pub fn lap(&mut self) -> Duration {
+        let last = std::mem::replace(self, Self::start());
+        last.cpu_time_within(self.started - last.started)
+    }
+
     /// Since the start.
     pub fn cpu_time(&self) -> Duration {
-        match self.started.elapsed() {
+        self.cpu_time_within(self.started.elapsed())
+    }
+
+    fn cpu_time_within(&self, elapsed: Duration) -> Duration {
+        match elapsed {
             short if short < PREEMPTION_MIN => short,
             long => long.min(thread_time() - self.thread_time),
         }

@@ -41,16 +41,25 @@ impl Default for Calls {
 }
 
 impl Calls {
-    /// Hands a reply to its caller, who may have stopped listening.
-    pub(crate) fn close(&self, reply: Reply, metrics: &Metrics) {
-        let caller =
-            self.waiting.lock().remove(&reply.call()).expect("a call has exactly one reply");
+    /// Hands each reply to its caller, who may have stopped listening.
+    pub(crate) fn close_all(&self, replies: Vec<Reply>, metrics: &Metrics) {
+        let mut waiting = self.waiting.lock();
+        let remove = |it: &Reply| waiting.remove(&it.call()).expect("a call has exactly one reply");
+        let (callers, now) = (Vec::from_iter(replies.iter().map(remove)), Instant::now());
+        drop(waiting);
+        callers
+            .into_iter()
+            .zip(replies)
+            .for_each(|(it, reply)| Self::close(it, reply, now, metrics));
+    }
+
+    fn close(caller: Caller, reply: Reply, now: Instant, metrics: &Metrics) {
         if let Reply::Retry(_, retry) = reply {
             metrics.turned_away(retry);
         }
         match (caller, reply) {
             (Caller::Submitter(member, since, done), Reply::Answered(_, answers)) => {
-                metrics.answered(member, &answers, since.elapsed());
+                metrics.answered(member, &answers, now.saturating_duration_since(since));
                 done(Ended::Known(Ok(answers)));
             }
             (Caller::Submitter(.., done), Reply::Retry(_, retry)) => done(match retry {

@@ -185,10 +185,12 @@ impl Dispatcher {
             self.metrics.forgeries.note(&block.executed);
             self.metrics.silences.note(&block.executed);
         }
-        resolving.into_iter().for_each(|call| self.admission.lock().on_resolving(call));
-        for reply in replies {
-            self.admission.lock().on_reply(reply.call());
-            self.calls.close(reply, &self.metrics);
+        if !resolving.is_empty() || !replies.is_empty() {
+            let mut admission = self.admission.lock();
+            resolving.into_iter().for_each(|call| admission.on_resolving(call));
+            replies.iter().for_each(|reply| admission.on_reply(reply.call()));
+            drop(admission);
+            self.calls.close_all(replies, &self.metrics);
         }
         // Last, because it makes system calls, and all the rest can go on meanwhile.
         self.peers.send(&envelopes);

@@ -1,7 +1,11 @@
 //! What is counted and timed as it happens. What can be read off at any moment is in
 //! `admin::gauges` instead.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use kestrel_edge::gateway::Meters;
 use kestrel_net::{
@@ -43,6 +47,8 @@ pub(crate) struct Metrics {
     /// Whether that state shows an archiver's mark.
     pub(crate) is_archived: Arc<Mutex<Option<bool>>>,
     answers: Family<Label, Counter>,
+    /// One of those, which spares nearly every batch a lookup.
+    settled: OnceLock<Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
     notices: Family<Label, Counter>,
@@ -78,6 +84,7 @@ impl Metrics {
             globals: Arc::default(),
             is_archived: Arc::default(),
             answers: Family::default(),
+            settled: OnceLock::new(),
             refusals: Family::default(),
             retries,
             notices,
@@ -164,7 +171,8 @@ impl Metrics {
             };
             self.answers.get_or_create(&[("answer", kind)]).inc();
         }
-        self.answers.get_or_create(&[("answer", "settled")]).inc_by(settled);
+        let create = || self.answers.get_or_create_owned(&[("answer", "settled")]);
+        self.settled.get_or_init(create).inc_by(settled);
         if let unsettled @ 1.. = answers.len() as u64 - settled {
             self.usage.refuse_many(Party::Member(member), BY_THE_LEDGER, unsettled);
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_admission::Unverified;
-use kestrel_net::budget::{Stopwatch, Work};
+use kestrel_net::budget::Stopwatch;
 
 use super::{
     Side,
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     grpc::decode_submit,
-    service::{Outlook, Service},
+    service::{Outlook, Service, Verdict},
 };
 
 /// A line's further streams wait for its next visit once this one has taken so long.
@@ -24,24 +24,49 @@ const READING_MAX: Duration = Duration::from_micros(200);
 const ADMITTED_BYTES_MAX: usize = 32 << 10;
 
 pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a>>) {
-    let mut group = Vec::with_capacity(super::GROUP_MAX);
+    let (mut group, mut watch) = (Vec::with_capacity(super::GROUP_MAX), Stopwatch::start());
     for mut visit in visits {
-        visit.spend(Work::Settling, read);
+        read(visit.line, &mut visit.state);
+        visit.unpaid += watch.lap();
+        visit.pay(watch.started());
         group.push(visit);
     }
-    verify(&mut group);
+    verify(&mut group, &mut watch);
     // The replica may have been closed meanwhile.
-    let (outlook, watch) = (service.outlook(), Stopwatch::start());
-    let mut admitted = Vec::with_capacity(group.len());
+    let outlook = service.outlook();
+    let verdicts = admit(service, &mut group, &outlook);
+    let share = watch.lap() / verdicts.len().max(1) as u32;
+    let mut verdicts = verdicts.into_iter().peekable();
+    for (nth, mut visit) in group.into_iter().enumerate() {
+        while let Some((_, position, verdict)) = verdicts.next_if(|it| it.0 == nth) {
+            visit.state.submits[position].stream.stream.forward(verdict);
+            visit.unpaid += share;
+        }
+        visit.state.submits.iter_mut().for_each(|submit| go_on(visit.line, submit, &outlook));
+        visit.unpaid += watch.lap();
+        visit.end(watch.started());
+    }
+}
+
+/// Each verdict comes with the position of its line in the group, and that of its stream on the line.
+fn admit(
+    service: &Service,
+    group: &mut [Visit<'_>],
+    outlook: &Outlook,
+) -> Vec<(usize, usize, Verdict)> {
+    let mut verdicts = Vec::with_capacity(group.len());
+    if !group.iter_mut().any(|it| streams(&mut it.state).any(|it| it.stream.is_waiting())) {
+        return verdicts;
+    }
     service.with_admission(|now, control| {
         for (nth, visit) in group.iter_mut().enumerate() {
             let mut room = ADMITTED_BYTES_MAX;
             for (position, submit) in streams(&mut visit.state).enumerate() {
                 while room > 0
-                    && let Some(verdict) = submit.stream.admit(&outlook, now, control)
+                    && let Some(verdict) = submit.stream.admit(outlook, now, control)
                 {
                     room = room.saturating_sub(verdict.weight_bytes());
-                    admitted.push((nth, position, verdict));
+                    verdicts.push((nth, position, verdict));
                 }
             }
             if room == 0 {
@@ -49,21 +74,7 @@ pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a
             }
         }
     });
-    let (share, now) = (watch.cpu_time() / admitted.len().max(1) as u32, Instant::now());
-    let mut admitted = admitted.into_iter().peekable();
-    for (nth, mut visit) in group.into_iter().enumerate() {
-        let count = visit.spend(Work::Settling, |line, state| {
-            let mut count = 0;
-            while let Some((_, position, verdict)) = admitted.next_if(|it| it.0 == nth) {
-                state.submits[position].stream.stream.forward(verdict);
-                count += 1;
-            }
-            state.submits.iter_mut().for_each(|submit| go_on(line, submit, &outlook));
-            count
-        });
-        visit.charge(now, share * count);
-        visit.end(now);
-    }
+    verdicts
 }
 
 fn streams(state: &mut State) -> impl Iterator<Item = &mut HotSubmit> {
@@ -103,7 +114,7 @@ fn read_on_lane(
 }
 
 /// Checks the next signature of each stream, and has each pay an equal part.
-fn verify(group: &mut [Visit<'_>]) {
+fn verify(group: &mut [Visit<'_>], watch: &mut Stopwatch) {
     let (mut owners, mut signatures) = (Vec::new(), Vec::new());
     for (nth, visit) in group.iter_mut().enumerate() {
         for (position, submit) in streams(&mut visit.state).enumerate() {
@@ -116,11 +127,10 @@ fn verify(group: &mut [Visit<'_>]) {
     if signatures.is_empty() {
         return;
     }
-    let watch = Stopwatch::start();
     let verdicts = Unverified::verify_all(&signatures);
-    let (share, now) = (watch.cpu_time() / signatures.len() as u32, Instant::now());
+    let share = watch.lap() / signatures.len() as u32;
     for ((nth, position), verdict) in owners.into_iter().zip(verdicts) {
-        group[nth].charge(now, share);
+        group[nth].unpaid += share;
         group[nth].state.submits[position].stream.stream.verified(verdict);
     }
 }

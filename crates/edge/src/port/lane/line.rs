@@ -1,6 +1,7 @@
 //! A connection as its lane sees it: the transport, and the streams that their tasks have left to the lane.
 
 use std::{
+    mem,
     pin::Pin,
     sync::{Arc, Weak, atomic::AtomicBool},
     task::{Context, Waker},
@@ -50,10 +51,17 @@ pub(super) struct State {
     pub(super) feeds: Vec<Lent<HotFeed>>,
     /// Stands before all that seldom happens to a stream. It wakes the output side.
     pub(super) alerts: Gate,
-    /// Wakes the output side by the earliest deadline, or sooner. Most deadlines move before they come.
-    timer: Option<(Instant, Pin<Box<Sleep>>)>,
+    timer: Option<Timer>,
     /// Holds the task that waits for the member's turn at the CPU, if one does.
     debt: Option<JoinSet<()>>,
+}
+
+/// Wakes the output side at the earliest deadline of a line's streams.
+struct Timer {
+    at: Instant,
+    /// The one whose thread it wakes.
+    lane: usize,
+    sleep: Pin<Box<Sleep>>,
 }
 
 /// A stream that the lane has from its task.
@@ -90,6 +98,8 @@ pub(in crate::port) struct HotFeed {
 pub(super) struct Visit<'a> {
     pub(super) line: &'a Line,
     pub(super) state: MutexGuard<'a, State>,
+    /// The CPU time that is yet to be charged.
+    pub(super) unpaid: Duration,
 }
 
 impl HotSubmit {
@@ -172,7 +182,7 @@ impl Line {
             let turn = serve_in_turn(Arc::downgrade(self), self.connection.meter.clone());
             state.debt.insert(JoinSet::new()).spawn(arrival::scope(Instant::now(), turn));
         }
-        state.debt.is_none().then(|| Visit { line: self, state })
+        state.debt.is_none().then(|| Visit { line: self, state, unpaid: Duration::ZERO })
     }
 }
 
@@ -183,7 +193,8 @@ async fn serve_in_turn(line: Weak<Line>, meter: Arc<Meter>) {
     meter.spend(turn, &mut || ());
     let Some(line) = line.upgrade() else { return };
     line.state.lock().debt.take().into_iter().for_each(|mut own| own.detach_all());
-    let visit = || std::iter::once(Visit { line: &line, state: line.state.lock() });
+    let visit =
+        || std::iter::once(Visit { line: &line, state: line.state.lock(), unpaid: Duration::ZERO });
     unconstrained(async {
         [Side::Input, Side::Output].into_iter().for_each(|it| serve(&line.service, it, visit()));
     })
@@ -209,18 +220,14 @@ impl<T> Drop for Loan<'_, T> {
 }
 
 impl Visit<'_> {
-    /// Runs a step, and charges for it.
-    pub(super) fn spend<T>(&mut self, work: Work, step: impl FnOnce(&Line, &mut State) -> T) -> T {
-        self.line.cpu(work).spend(|| step(self.line, &mut self.state)).0
+    /// Charges for all so far, so that the member's other lines find the budget as it stands.
+    pub(super) fn pay(&mut self, now: Instant) {
+        self.line.cpu(Work::Settling).charge(now, mem::take(&mut self.unpaid));
     }
 
-    /// Charges for its part of a step that the group took together.
-    pub(super) fn charge(&self, now: Instant, share: Duration) {
-        self.line.cpu(Work::Settling).charge(now, share);
-    }
-
-    /// Returns the streams that have an exit, and sets the timer for the others.
+    /// Pays, returns the streams that have an exit, and sets the timer for the others.
     pub(super) fn end(mut self, now: Instant) {
+        self.pay(now);
         let State { submits, feeds, timer, .. } = &mut *self.state;
         give_back(submits);
         give_back(feeds);
@@ -229,15 +236,19 @@ impl Visit<'_> {
         let silences = feeds.iter().map(|it| &it.stream).filter(|it| it.responses.has_room());
         let keep_alives = keep_alives.filter_map(|it| it.stream.keep_alive_at());
         let deadline = keep_alives.chain(silences.filter_map(|it| it.feed.silent_until())).min();
-        if let Some(deadline) = deadline
-            && timer.as_ref().is_none_or(|(at, _)| deadline < *at || *at <= now)
-        {
-            // A new timer, since the old one may belong to a lane that the line has left.
-            let (_, sleep) = timer.insert((deadline, Box::pin(sleep_until(deadline.into()))));
-            let waker = self.line.output_waker();
-            if sleep.as_mut().poll(&mut Context::from_waker(waker)).is_ready() {
-                waker.wake_by_ref();
+        let (Some(at), lane) = (deadline, self.line.connection.seat.lane()) else { return };
+        let timer = match timer {
+            Some(timer) if timer.lane == lane && timer.at == at && now < at => return,
+            Some(timer) if timer.lane == lane => {
+                timer.at = at;
+                timer.sleep.as_mut().reset(at.into());
+                timer
             }
+            _ => timer.insert(Timer { at, lane, sleep: Box::pin(sleep_until(at.into())) }),
+        };
+        let waker = self.line.output_waker();
+        if timer.sleep.as_mut().poll(&mut Context::from_waker(waker)).is_ready() {
+            waker.wake_by_ref();
         }
     }
 }

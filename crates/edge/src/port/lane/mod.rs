@@ -128,7 +128,6 @@ impl Lane {
     }
 }
 
-/// Each visit begins only when the first step of the last has been charged.
 fn serve<'a>(service: &Service, side: Side, visits: impl Iterator<Item = line::Visit<'a>>) {
     match side {
         Side::Input => input::serve(service, visits),

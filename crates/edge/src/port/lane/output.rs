@@ -1,36 +1,32 @@
 //! From a group's answers and events to its sockets.
 //!
 //! A response leaves at once, and takes along the events that wait on the same connection. Those leave by themselves
-//! only when their member's [turn](crate::service) has come.
+//! only when their member's turn has come: see `service::live_feeds`.
 
-use std::{
-    task::{Context, Poll},
-    time::Instant,
-};
+use std::task::{Context, Poll};
 
 use kestrel_net::budget::{Stopwatch, Work};
 
 use super::{
-    Side,
+    GROUP_MAX, Side,
     line::{Exit, HotFeed, Lent, Line, State, Visit},
 };
 use crate::service::{Due, LivePage, Outlook, Service};
 
 pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a>>) {
-    let (outlook, mut group) = (service.outlook(), Vec::with_capacity(super::GROUP_MAX));
-    let mut due = Vec::with_capacity(super::GROUP_MAX);
+    let (outlook, mut watch) = (service.outlook(), Stopwatch::start());
+    let (mut group, mut due) = (Vec::with_capacity(GROUP_MAX), Vec::with_capacity(GROUP_MAX));
     for mut visit in visits {
         let (nth, before) = (group.len(), due.len());
-        visit.spend(Work::Settling, |line, state| {
-            collect(line, state, &outlook, |position| due.push((nth, position)));
-        });
-        if !visit.state.feeds.is_empty() {
-            let is_writing = due.len() > before;
-            visit.spend(Work::Reading, |line, state| send_pages(line, state, &outlook, is_writing));
+        collect(visit.line, &mut visit.state, &outlook, |position| due.push((nth, position)));
+        visit.unpaid += watch.lap();
+        if send_pages(visit.line, &mut visit.state, &outlook, due.len() > before) {
+            let spent = watch.lap();
+            visit.line.cpu(Work::Reading).charge(watch.started(), spent);
         }
         group.push(visit);
     }
-    let (watch, mut responses) = (Stopwatch::start(), Vec::with_capacity(due.len()));
+    let mut responses = Vec::with_capacity(due.len());
     if !due.is_empty() {
         let token = service.newest_token().unwrap_or_default();
         service.with_admission(|now, control| {
@@ -40,21 +36,19 @@ pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a
             }
         });
     }
-    let (share, now) = (watch.cpu_time() / responses.len().max(1) as u32, Instant::now());
+    let share = watch.lap() / responses.len().max(1) as u32;
     let mut responses = responses.into_iter().peekable();
     for (nth, mut visit) in group.into_iter().enumerate() {
-        let count = visit.spend(Work::Settling, |line, state| {
-            let (mut context, mut count) = (Context::from_waker(state.alerts.waker()), 0);
-            while let Some((_, position, response)) = responses.next_if(|it| it.0 == nth) {
-                state.submits[position].stream.responses.send(&response, &mut context);
-                count += 1;
-            }
-            line.transport.lock().write(line.output_waker());
-            go_on(line, state, &outlook);
-            count
-        });
-        visit.charge(now, share * count);
-        visit.end(now);
+        let (line, state) = (visit.line, &mut *visit.state);
+        let mut context = Context::from_waker(state.alerts.waker());
+        while let Some((_, position, response)) = responses.next_if(|it| it.0 == nth) {
+            state.submits[position].stream.responses.send(&response, &mut context);
+            visit.unpaid += share;
+        }
+        line.transport.lock().write(line.output_waker());
+        go_on(line, state, &outlook);
+        visit.unpaid += watch.lap();
+        visit.end(watch.started());
     }
 }
 
@@ -83,18 +77,20 @@ fn collect(line: &Line, state: &mut State, outlook: &Outlook, mut is_due: impl F
     }
 }
 
-/// If the line `is_writing` anyway, no event waits for its turn.
-fn send_pages(line: &Line, state: &mut State, outlook: &Outlook, is_writing: bool) {
-    let mut context = Context::from_waker(state.alerts.waker());
+/// Says whether any feed had something to do. If the line `is_writing` anyway, no event waits for its turn.
+fn send_pages(line: &Line, state: &mut State, outlook: &Outlook, is_writing: bool) -> bool {
+    let (mut context, mut has_worked) = (Context::from_waker(state.alerts.waker()), false);
     for Lent { stream: HotFeed { feed, responses }, exit, .. } in &mut state.feeds {
-        let can_send = responses.has_room() && line.cpu(Work::Reading).is_free();
+        let can_send = || responses.has_room() && line.cpu(Work::Reading).is_free();
         match feed.live_page(outlook, can_send, is_writing) {
-            Ok(LivePage::NotDue) => {}
+            Ok(LivePage::NotDue) => continue,
             Ok(LivePage::Ready(page)) => responses.send(&page, &mut context),
             Ok(LivePage::Behind) => *exit = Some(Exit::Slow),
             Err(problem) => *exit = Some(Exit::Ended(Err(problem))),
         }
+        has_worked = true;
     }
+    has_worked
 }
 
 /// Queues the line again for whatever its streams have left to do.
