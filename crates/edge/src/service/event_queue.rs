@@ -1,7 +1,7 @@
 //! The events that wait for one live feed.
 //!
 //! Each new block's events are added to their readers' queues, so a page costs nothing for the blocks that have none.
-//! A queue is only a short cut. If it overflows or misses a block it is *broken*, and its feed reads on from its cursor.
+//! A queue is only a short cut. If it overflows, misses a block or meets the close of a day it is *broken*, and its feed reads on from its cursor.
 
 use std::task::Waker;
 
@@ -124,11 +124,7 @@ impl EventQueue {
 
     /// Takes a page's worth of the events, and says where the next page starts. `None` if the queue is broken.
     /// All blocks up to `through` must have been pushed.
-    pub(super) fn take<T>(
-        &self,
-        through: Height,
-        convert: impl FnOnce(&[FeedEvent]) -> T,
-    ) -> Option<(T, Place)> {
+    pub(super) fn take(&self, through: Height) -> Option<(Vec<FeedEvent>, Place)> {
         let state = &mut *self.state.lock();
         if state.is_broken {
             return None;
@@ -143,8 +139,7 @@ impl EventQueue {
             (count, weight) = (count + 1, weight + event.weight());
             state.details_bytes -= details_bytes(event);
         }
-        let page = convert(&state.events[..count]);
-        state.events.drain(..count);
+        let page = Vec::from_iter(state.events.drain(..count));
         state.events.shrink_to((2 * count).max(UNLEASED_BYTES / size_of::<FeedEvent>()));
         state.weight -= weight;
         state.is_due = next.height <= through;
@@ -210,7 +205,7 @@ mod tests {
     }
 
     fn take(queue: &EventQueue, through: u64) -> Option<(Vec<Place>, Place)> {
-        queue.take(Height(through), |events| events.iter().map(place).collect())
+        queue.take(Height(through)).map(|(events, next)| (events.iter().map(place).collect(), next))
     }
 
     #[test]

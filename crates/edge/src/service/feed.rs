@@ -26,7 +26,7 @@ use super::{
     cursor::place_of,
     event_queue::{EventQueue, PAGE_TRANSFERS_MAX, Queued},
     live_feeds::{Attachment, Subscription},
-    retryable,
+    notices, retryable,
     stream_watcher::Pass,
 };
 
@@ -58,6 +58,7 @@ pub(crate) struct Feed {
     only_client: Option<u64>,
     takes_columns: bool,
     takes_directory_commands: bool,
+    with_notices: bool,
     pass: Pass,
 }
 
@@ -118,6 +119,7 @@ impl Service {
             live: None,
             takes_columns: request.takes_event_columns(),
             takes_directory_commands: request.takes_directory_commands(),
+            with_notices: request.with_notices(),
             only_events: request.only_events(),
             only_client: request.only_client,
             pass,
@@ -215,12 +217,16 @@ impl Feed {
         Some(Height::max(*ticks.borrow(), *events.borrow())).filter(|it| *it >= next)
     }
 
-    async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
-        let Self { member, next: from, only_events, only_client, takes_columns, .. } = *self;
-        let (service, reader) = (&self.service, self.key.identity.member);
-        let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
-        let takes_directory_commands = self.takes_directory_commands;
-        let convert = move |mut page: history::Feed| {
+    /// Makes a page of what the reader has asked for, up to the block `through`, and says where the next starts.
+    fn converter(
+        &self,
+        through: Height,
+    ) -> impl Fn(history::Feed) -> (pb::FeedPage, Place) + Copy + use<> {
+        let Self { only_client, takes_columns, takes_directory_commands, with_notices, .. } = *self;
+        move |mut page| {
+            if !with_notices {
+                notices::leave_out(&mut page);
+            }
             if !takes_directory_commands {
                 page.entries.retain(|it| {
                     !it.sent.as_ref().is_some_and(|it| it.request.operation.changes_the_directory())
@@ -230,9 +236,17 @@ impl Feed {
                 page.entries
                     .retain(|it| it.sent.as_ref().is_some_and(|it| it.client.number == client));
                 page.events.clear();
+                page.closes.clear();
             }
             convert(page, through, takes_columns)
-        };
+        }
+    }
+
+    async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
+        let Self { member, next: from, only_events, .. } = *self;
+        let (service, reader, convert) =
+            (&self.service, self.key.identity.member, self.converter(through));
+        let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
         let read = move |history: &History| history.feed_page(query).map(convert);
         let page;
         (page, self.next) = match service.gateway.history().live_page(query, through) {
@@ -259,7 +273,10 @@ impl Feed {
         if from.height <= cleared {
             let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events: true };
             let gap = gateway.history().live_page(query, cleared);
-            let Some(gap) = gap.filter(|it| it.next.height > cleared) else { return false };
+            let Some(gap) = gap.filter(|it| it.next.height > cleared && it.closes.is_empty())
+            else {
+                return false;
+            };
             attachment.queue.prepend(gap.events);
         }
         let mut revoked = self.pass.revoked.clone();
@@ -308,10 +325,11 @@ impl Feed {
         if *self.pass.revoked.borrow() {
             return Err(bad_key());
         }
-        let take = || queue.take(through, |events| with_events(events, self.takes_columns));
-        let Some((page, next)) = can_send().then(take).flatten() else {
+        let Some((events, next)) = can_send().then(|| queue.take(through)).flatten() else {
             return Ok(LivePage::Behind);
         };
+        let (page, _) =
+            self.converter(through)(history::Feed { events, ..history::Feed::empty(next) });
         if is_empty(&page) && !is_silent {
             return Ok(LivePage::NotDue);
         } else if !is_empty(&page) && !self.is_confirmed() {
@@ -329,25 +347,26 @@ impl Feed {
 }
 
 /// The part of a page up to the block `through`, and where the next page starts.
-fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::FeedPage, Place) {
+fn convert(mut page: history::Feed, through: Height, takes_columns: bool) -> (pb::FeedPage, Place) {
     let next = page.next.min(Place { height: through.next(), index: 0 });
+    let (notices, closes) = (notices::take(&mut page, through), notices::closes(&page, through));
     let entries = page.entries.into_iter().take_while(|one| one.place < next).map(entry).collect();
     let events = &page.events[..page.events.partition_point(|one| one.height <= through)];
-    (pb::FeedPage { entries, ..with_events(events, takes_columns) }, next)
-}
-
-fn with_events(events: &[FeedEvent], takes_columns: bool) -> pb::FeedPage {
     let mut event_columns = (takes_columns && !events.is_empty())
         .then(|| Box::new(pb::EventColumns::with_capacity(events.len())));
     event_columns.take_if(|all| {
         !events.iter().all(|it| all.push(it.height, it.time, &it.event, it.details.as_ref()))
     });
     let events = events.iter().take_while(|_| event_columns.is_none()).map(event).collect();
-    pb::FeedPage { events, event_columns, ..Default::default() }
+    (pb::FeedPage { entries, events, event_columns, notices, closes, next: None }, next)
 }
 
 fn is_empty(page: &pb::FeedPage) -> bool {
-    page.entries.is_empty() && page.events.is_empty() && page.event_columns.is_none()
+    page.entries.is_empty()
+        && page.events.is_empty()
+        && page.event_columns.is_none()
+        && page.notices.is_empty()
+        && page.closes.is_empty()
 }
 
 pub(super) fn event(FeedEvent { height, time, event, details }: &FeedEvent) -> pb::FeedEvent {

@@ -249,8 +249,8 @@ impl Followers {
         self.events_max = (f64::from(EVENTS_WAITING_MAX) * self.slowdown()) as u32;
         let blocks = news.blocks.iter().filter(|it| it.height() > before);
         let is_whole = blocks.clone().map(|it| it.height().0).eq(before.0 + 1..=news.newest.0);
-        if news.is_partial || !is_whole {
-            // Any member may have had an event in the blocks that were missed.
+        if news.is_partial || !is_whole || blocks.clone().any(|it| it.closes_a_day()) {
+            // Any member may have had an event in the blocks that were missed, and all are told of a close.
             for member in Vec::from_iter(self.members.keys().copied()) {
                 let queues = self.note_event(member, now, &mut full);
                 queues.iter().for_each(|queue| queue.break_off());

@@ -74,6 +74,11 @@ impl NewBlock {
         self.0.block.executed.header.height
     }
 
+    /// Whether a business day ends with it.
+    pub fn closes_a_day(&self) -> bool {
+        self.0.block.executed.close.is_some()
+    }
+
     /// All its events, by rising index.
     pub fn events(&self) -> &[LedgerEvent] {
         &self.0.block.executed.events
