@@ -1,6 +1,6 @@
 # Lanes, groups of signatures, and a framer beside `h2`
 
-**Status:** current.
+**Status:** current, but for the tasks of streams, which [a loop](lane-loop.md) has replaced.
 
 **Summary:** Each member's connection keeps to one thread, signatures are checked in groups, and most messages of `Submit` and `Feed` bypass `h2`, which still keeps the send windows.
 
@@ -17,7 +17,7 @@ and tonic 1.3. With signatures and the operations' own work the floor is about 0
 |---|---|
 | [Lanes](../../crates/net/src/lanes.rs) | Runtimes of one thread each, on one beat, replace the lone thread and the work-stealing pool. They open and close one at a time. The tasks, and so the budgets, are as before. |
 | Feeds on the beat | A `Feed` stream no longer makes its connection urgent. [By itself](a-million-offers.md) that gained nothing, but it lets groups form. |
-| [Groups](../../crates/edge/src/service/signatures.rs) | The signatures that are ready on a lane are checked in one call, as strictly as before. Each member pays an equal part. |
+| Groups | The signatures that are ready on a lane are checked in one call, as strictly as before. Each member pays an equal part. |
 | [The framer](../../crates/edge/src/port/framer.rs) | It takes the DATA of `Submit`, and writes that of `Submit` and `Feed`. `h2` is polled only when it has something to do. |
 
 Feeds still make their pages on the threads for reads, with the same checks and the same turns. So no event is held back, and a page seldom shares a write with an answer.
