@@ -7,6 +7,7 @@ mod bootstrap;
 mod certificate;
 mod dev;
 mod dropped;
+mod export;
 mod first_keys;
 mod init;
 mod key;
@@ -80,6 +81,8 @@ enum Command {
     Backup(backup::take::Args),
     /// Keep a verified copy of the whole history, so that the replicas can delete their oldest blocks.
     Archive(archive::Args),
+    /// Write every payment as a row of JSON or CSV, for a warehouse, as the operator.
+    Export(export::Args),
     /// Replay a backup or an archive offline, and check every digest and certificate in it.
     Audit(backup::audit::Args),
     /// Verify a backup or an archive and found a new cluster on it, which the old replicas cannot join.
@@ -105,6 +108,7 @@ fn main() -> ExitCode {
         Command::Certificate(args) => certificate::run(&args, json),
         Command::Backup(args) => block_on(backup::take::run(args, json)),
         Command::Archive(args) => archive::run(args, json),
+        Command::Export(args) => Ok(export::run(args)),
         Command::Audit(args) => backup::audit::run(&args, json),
         Command::Restore(args) => backup::restore::run(&args, json),
         Command::Migrate(args) => migrate::run(&args, json),

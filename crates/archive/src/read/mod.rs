@@ -3,6 +3,7 @@
 //! A *span* is a snapshot with the blocks up to the next. It has the shape of a [`Backup`], and is checked
 //! as one.
 
+mod blocks;
 mod day;
 mod fill;
 mod last;

@@ -5,6 +5,7 @@
 
 mod alarms;
 mod days;
+mod export;
 mod floor;
 mod following;
 mod reading;

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Each replica's disk was copied after payment 10. The archive holds payment 20, whose place this returns.
-async fn with_old_disks() -> Result<(Cluster, Place)> {
+pub(super) async fn with_old_disks() -> Result<(Cluster, Place)> {
     let cluster = Cluster::launch(spec(3)).await?;
     let copied = pay(&cluster, 1..=10).await?[9].height;
     for id in cluster.ids() {
@@ -17,7 +17,7 @@ async fn with_old_disks() -> Result<(Cluster, Place)> {
 }
 
 /// Goes on from one old disk.
-async fn recover(cluster: &Cluster) -> Result<()> {
+pub(super) async fn recover(cluster: &Cluster) -> Result<()> {
     cluster.restore_disk(ReplicaId(0))?;
     cluster.ids().skip(1).try_for_each(|id| cluster.wipe(id))?;
     cluster.start_all()?;

@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""Keeps the table of payments.sql up to date. Its arguments go to `kestrel export`, and psql reads the PG* variables.
+
+The table is its own cursor, and only whole rows are committed. So after any crash, just start it again.
+"""
+
+import os
+import select
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+# A transaction ends after so long, or at so many bytes.
+COMMIT_S, COMMIT_BYTES = 0.5, 64 << 20
+LAST_CURSOR = "select cursor from payments order by height desc, index desc, leg desc limit 1"
+
+
+def psql(*words: str | Path, rows: bytes = b"") -> str:
+    command = ["psql", "--no-psqlrc", "--quiet", "--tuples-only", "--no-align", "--set", "ON_ERROR_STOP=1", *words]
+    return subprocess.run(command, input=rows, stdout=subprocess.PIPE, check=True).stdout.decode().strip()
+
+
+def commit(rows: bytes) -> None:
+    """If this program dies meanwhile, psql never sees the `commit`, and so keeps no part of a row."""
+    psql(rows=b"begin;\ncopy payments from stdin with (format csv);\n" + rows + b"\\.\ncommit;\n")
+
+
+def main() -> int:
+    psql("--file", Path(__file__).with_name("payments.sql"))
+    cursor = psql("--command", LAST_CURSOR)
+    command = ["kestrel", "export", "--csv", *(["--cursor", cursor] if cursor else []), *sys.argv[1:]]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as export:
+        assert export.stdout
+        export.stdout.readline()
+        pending, has_ended = bytearray(), False
+        while not has_ended:
+            deadline = time.monotonic() + COMMIT_S
+            while not has_ended and len(pending) < COMMIT_BYTES and (left := deadline - time.monotonic()) > 0:
+                if select.select([export.stdout], [], [], left)[0]:
+                    pending += (more := os.read(export.stdout.fileno(), 1 << 20))
+                    has_ended = not more
+            if whole := pending.rfind(b"\n") + 1:
+                try:
+                    commit(bytes(pending[:whole]))
+                except subprocess.CalledProcessError:
+                    export.kill()
+                    return 1
+                del pending[:whole]
+    return export.returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())
