@@ -4,8 +4,10 @@
 //! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
+use std::ops::Range;
+
 use kestrel_client::Error;
-use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
+use kestrel_types::{AccountId, Amount, Height, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
 use crate::{Action, Item, PaymentFile, ids::IdSource};
@@ -13,6 +15,7 @@ use crate::{Action, Item, PaymentFile, ids::IdSource};
 /// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
 const DIGEST_CHARS: usize = 16;
 const PAYER_CHARS: usize = 12;
+const LATE_OFFER: &str = "too late to offer";
 /// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
 pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
@@ -119,6 +122,31 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
 /// The claim that uses up the `TxId` beside a UETR, so that it is paid neither alone nor beside another.
 pub(super) fn of_uetr(item: &Item) -> Option<Operation> {
     Some(claim(item.origin.id_without_uetr?, format!("uetr {}", item.id)))
+}
+
+/// The claim that uses up the id of an instant payment whose time is up, so that no attempt which is still on its way
+/// can offer it.
+pub(super) fn of_late_offer(id: PaymentId) -> Operation {
+    claim(id, LATE_OFFER.into())
+}
+
+pub(super) fn is_of_late_offer(operation: &Operation) -> bool {
+    *operation.inner() == nothing(LATE_OFFER.into())
+}
+
+/// The claim that the member has made no unclaimed payment in these blocks, and its id.
+pub(super) fn of_clear_span(Range { start, end }: Range<Height>) -> (PaymentId, Operation) {
+    (
+        PaymentId::from_name(&format!("clear\0{start}\0{end}")),
+        nothing(format!("clear {start} {end}")),
+    )
+}
+
+/// The blocks that such a claim is about.
+pub(super) fn clear_span(claim: &Operation) -> Option<Range<Height>> {
+    let ["clear", start, end] = words(claim)? else { return None };
+    let span = Height(start.parse().ok()?)..Height(end.parse().ok()?);
+    (claim.payment_id() == Some(of_clear_span(span.clone()).0)).then_some(span)
 }
 
 /// The claim that the member names each CSV file from now on. Its first place shows when the member upgraded.
