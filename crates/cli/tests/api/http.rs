@@ -42,7 +42,7 @@ async fn details_are_hex_and_those_that_cannot_be_kept_are_refused() {
     for (path, body, complaint) in [
         ("/v1/transfers", payment(&format!("{longest}ab")), "at most 2048 bytes"),
         ("/v1/transfers", payment("Anna"), "hex"),
-        ("/v1/batches", batch(release), "only a transfer, an offer or a return"),
+        ("/v1/batches", batch(release), "only a transfer, an offer, a return or a notice"),
     ] {
         let problem = payer.post(path, body).await.json();
         assert_eq!(problem["code"], "invalid");
