@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Annex, Bic, BusinessDate, ClientId, Credential, Currency, Detailed, Details,
-    Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, PaymentId,
-    Policy, PresenceChange, Reason, ReplicaId, Return, Roster, RulesVersion, Seq, Settlement,
-    SettlementModel, TimelineId, Timestamp,
+    Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, Notice,
+    PaymentId, Policy, PresenceChange, Reason, ReplicaId, Return, Roster, RulesVersion, Seq,
+    Settlement, SettlementModel, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -105,6 +105,8 @@ pub enum Operation {
     InCurrency(Box<InCurrency>),
     /// Another operation, with details for its payee. It stands inside an id, and around a currency.
     Detailed(Box<Detailed>),
+    /// Tells the other party to a payment something about it. It needs a payment id of its own.
+    Notify(Box<Notice>),
 }
 
 /// A reservation of money.
@@ -199,8 +201,9 @@ pub enum Admin {
     SetSettlementModel { currency: Currency, model: SettlementModel },
     /// Reduces that position in a net currency, and moves this account of the member's by as much.
     SettleNet { settlement: Settlement, account: AccountId },
-    /// Gives a member a BIC in the directory, or takes it away.
-    SetBic { member: MemberId, bic: Option<Bic> },
+    /// Gives a member a BIC in the directory, and the account of its own that payments to that BIC go to. What is
+    /// `None` is taken away.
+    SetBic { member: MemberId, bic: Option<Bic>, account: Option<AccountId> },
     /// Changes which payments a member refuses. The member may send this for itself.
     SetPresence { member: MemberId, change: PresenceChange },
 }
@@ -323,7 +326,7 @@ impl Operation {
                 RulesVersion::V2
             }
             Self::Return(_) => RulesVersion::V2,
-            Self::Detailed(_) => RulesVersion::V4,
+            Self::Detailed(_) | Self::Notify(_) => RulesVersion::V4,
             Self::Identified(it) => it.operation.since().max(RulesVersion::V2),
             Self::InCurrency(it) => it.operation.since().max(RulesVersion::V2),
         }
@@ -348,6 +351,7 @@ impl Operation {
             Self::Hold(_)
             | Self::InCurrency(_)
             | Self::Detailed(_)
+            | Self::Notify(_)
             | Self::Release(_)
             | Self::Admin(_)
             | Self::Identified(_)
