@@ -223,3 +223,20 @@ def test_a_copy_of_an_unclaimed_payment_is_not_paid_after_a_restart(home: Path, 
     for reference, status in ("LEASE", "conflict"), ("RENT", "settled"):
         assert payer.send(pacs_008(EndToEndId=reference).replace("</IntrBkSttlmAmt>", dated), "settle").status == status
     assert balance(home, 201) == FUNDS + 2 * 12_500
+
+
+def test_the_ledgers_directory_finds_a_payee_by_its_bic(tmp_path: Path) -> None:
+    def message() -> str:
+        text = pacs_008().replace(f"<IBAN>{IBANS[1]}</IBAN>", "<Othr><Id>101</Id></Othr>")
+        return text.replace("<ClrSysMmbId><MmbId>2</MmbId></ClrSysMmbId>", "<BICFI>BETANL2AXXX</BICFI>")
+
+    with dev(tmp_path, 1), connector(tmp_path, 1) as payer:
+        assert "BETANL2A" in payer.send(message(), "settle").json()["error"]
+        kestrel(tmp_path, "member bic 2 BETANL2A --account 203")
+        eventually(lambda: payer.send(message(), "settle").status == "settled")
+        send_file(tmp_path, message(), "--settle")
+        kestrel(tmp_path, "file check message.xml")
+        assert payer.send(payment("transfer", debtor={"account": "101"}, creditor={"bic": "BETANL2A123"})).code == 200
+        (tmp_path / "kestrel-dev/directory.csv").write_text("member,account,bic\n3,301,BETANL2A\n")
+        assert "the ledger gives it to member 2" in send_file(tmp_path, message(), "--settle", code=1)
+        assert balance(tmp_path, 203) == FUNDS + 2 * 12_500 + 100

@@ -109,7 +109,7 @@ impl Directory {
     #[must_use]
     pub fn with_bics(self, members: &[DirectoryEntry]) -> Self {
         let listed = |it: &DirectoryEntry| {
-            Some((checked_bic(&it.bic?.to_string()).ok()?, (it.member, None)))
+            Some((checked_bic(&it.bic?.to_string()).ok()?, (it.member, it.account)))
         };
         Self { ledger: members.iter().filter_map(listed).collect(), ..self }
     }

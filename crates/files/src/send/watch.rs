@@ -199,7 +199,9 @@ impl Reading<'_> {
         self.read.end = self.read.end.max(end);
         self.watch.seen.write().iter_mut().for_each(|it| it.read_at = asked_at);
         self.clear.retain(|it| it.start < self.read.start);
-        let clear = self.last_marked.map_or(self.read.start, Height::next)..self.read.end;
+        // A span that was not read to its end may have left a mark below those that were.
+        let clear =
+            self.last_marked.map_or(Height(0), Height::next).max(self.read.start)..self.read.end;
         if self.pages >= PAGES_PER_RECORD && !clear.is_empty() {
             let (id, record) = claim::of_clear_span(clear);
             // It only saves time, so its answer is not needed.
