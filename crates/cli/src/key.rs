@@ -17,7 +17,12 @@ use kestrel_types::{
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use crate::{layout::create_private_dir, member::session::read_key, output::show};
+use crate::{
+    layout::create_private_dir,
+    member::session::{parse_key, read_key},
+    output::show,
+    token_key::{TokenArgs, TokenFile},
+};
 
 /// The id of the key that a member is admitted with.
 pub(crate) const FIRST_KEY: KeyId = KeyId(1);
@@ -34,6 +39,8 @@ pub(crate) enum Command {
         /// The file to create.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        #[command(flatten)]
+        token: TokenArgs,
     },
     /// Make the key with which a replica on this machine will vote, and print its public half for
     /// `kestrel init --replica-keys` or `kestrel roster admit`.
@@ -56,12 +63,26 @@ pub(crate) struct Registration {
     public_key: PublicKey,
 }
 
+/// A key and its public half, for which no token need be asked.
+struct Public(MemberKey, Option<PublicKey>);
+
+impl From<MemberKey> for Public {
+    fn from(key: MemberKey) -> Self {
+        let public_key = key.public_key();
+        Self(key, public_key)
+    }
+}
+
 pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
-    let key = match command {
-        &Command::New { member, id, ref out } => {
-            let key = new_key(Identity { member, key: id }, true);
-            write_key(out, &key).with_context(|| format!("cannot write {}", out.display()))?;
-            key
+    let file = match command {
+        &Command::New { member, id, ref out, ref token } => {
+            let identity = Identity { member, key: id };
+            let text = match TokenFile::create(token, identity)? {
+                Some(in_token) => in_token.export()?,
+                None => new_key(identity, true).export(),
+            };
+            write_new(out, &text).with_context(|| format!("cannot write {}", out.display()))?;
+            out
         }
         Command::NewReplica { out } => {
             let key = SigningKey::from_bytes(&rand::random());
@@ -71,19 +92,21 @@ pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
         }
         Command::Show { file } => match read_replica_key(file) {
             Ok(key) => return show_replica_key(&key, json),
-            Err(_) => read_key(file)?,
+            Err(_) => file,
         },
         Command::Bearer { file } => {
             let bearer = read_key(file)?.reveal();
             return show(json, &json!({ "bearer": bearer }), bearer);
         }
     };
+    let Public(key, public_key) =
+        parse_key(file, |it| Ok(Public(it.bearer()?, Some(it.public_key))))?;
     let Identity { member, key: id } = key.identity;
     let mut summary = json!({ "member": member, "key": id });
-    let Some(registration) = Registration::of(&key) else {
+    let Some(public_key) = public_key else {
         return show(json, &summary, format_args!("bearer key {id} of member {member}"));
     };
-    let public_key = registration.public_key;
+    let registration = Registration { identity: key.identity, hash: key.hash(), public_key };
     summary["public_key"] = json!(public_key.to_string());
     summary["registration"] = json!(registration.to_string());
     let text = format!(
@@ -127,10 +150,6 @@ pub(crate) fn write_new(path: &Path, secret: &str) -> Result<()> {
 }
 
 impl Registration {
-    fn of(key: &MemberKey) -> Option<Self> {
-        Some(Self { identity: key.identity, hash: key.hash(), public_key: key.public_key()? })
-    }
-
     pub(crate) fn credential(self, role: Role) -> Credential {
         Credential { hash: self.hash, role, public_key: Some(self.public_key) }
     }

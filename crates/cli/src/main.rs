@@ -25,6 +25,7 @@ mod salvage;
 mod start;
 mod status;
 mod stragglers;
+mod token_key;
 mod totals;
 mod vouch;
 mod warrant;

@@ -1,15 +1,17 @@
 //! The handle that applications hold.
 
 use std::{
+    future::poll_fn,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use futures_util::task::AtomicWaker;
 use kestrel_types::{ClusterId, Height, Identity, MemberKey, ReadToken, ReplicaId, TimelineId};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Error, Obstacle, Options, Profile, Troubles,
+    Error, Key, Obstacle, Options, Profile, Troubles,
     directory::Directory,
     driver::{Asked, Driver, Routes},
     grace::RecentGrace,
@@ -64,7 +66,7 @@ pub struct Stats {
 
 impl Shared {
     /// For a client that signs with `key`, and begins in the profile's timeline.
-    pub(crate) fn of_member(profile: &Profile, key: &MemberKey, options: Options) -> Self {
+    pub(crate) fn of_member(profile: &Profile, key: &Key, options: Options) -> Self {
         let mut shared = Self::new(options.bounded(), Arc::default());
         shared.signer = Signer::new(key, profile.cluster, options.signature_lifetime);
         let timeline = profile.timeline.clone().unwrap_or_default();
@@ -82,7 +84,7 @@ impl Client {
     ///
     /// Outside a Tokio runtime.
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
-        Self::connect(profile, &key, None, options)
+        Self::with_key(profile, &key.into(), None, options)
     }
 
     /// Likewise, for a cluster that requires members' client certificates. `certificate` is the PEM
@@ -93,18 +95,26 @@ impl Client {
         certificate: &str,
         options: Options,
     ) -> Result<Self, Error> {
-        Self::connect(profile, &key, Some(certificate), options)
+        Self::with_key(profile, &key.into(), Some(certificate), options)
     }
 
-    fn connect(
+    /// Likewise, for a key that may be kept elsewhere, as in an HSM.
+    pub fn with_key(
         profile: &Profile,
-        key: &MemberKey,
+        key: &Key,
         certificate: Option<&str>,
         options: Options,
     ) -> Result<Self, Error> {
-        let directory = Directory::new(profile, Dialer::new(profile, Some(key), certificate)?)?;
+        let directory =
+            Directory::new(profile, Dialer::new(profile, Some(&key.bearer), certificate)?)?;
         let shared = Shared::of_member(profile, key, options);
-        Ok(Self::start(shared, Bearer::new(key), key.identity, directory, Asked::Voters))
+        Ok(Self::start(
+            shared,
+            Bearer::new(&key.bearer),
+            key.bearer.identity,
+            directory,
+            Asked::Voters,
+        ))
     }
 
     /// A client that asks only `replica`, over a connection of its own, to compare replicas. It
@@ -118,7 +128,7 @@ impl Client {
     }
 
     fn start(
-        shared: Shared,
+        mut shared: Shared,
         bearer: Bearer,
         identity: Identity,
         directory: Arc<Directory>,
@@ -133,12 +143,20 @@ impl Client {
             own.coverage = shared.coverage.clone();
             Self::start(own, bearer.clone(), identity, directory.clone(), Asked::Observers)
         });
+        let (nudges, nudged) = mpsc::channel(1);
+        // This wakes the driver even when it is finishing the requests of handles that are gone.
+        let waker = Arc::new(AtomicWaker::new());
+        let woken = waker.clone();
+        shared.signer.wake = Some(Arc::new(move || woken.wake()));
         let shared = Arc::new(shared);
         let protocol = Protocol::new(Instant::now(), shared.clone(), &[], rand::random());
-        let (nudges, nudged) = mpsc::channel(1);
         let (publisher, routes) = watch::channel(Routes::default());
         let driver = Driver::new(protocol, bearer.clone(), (directory.clone(), asked), publisher);
-        tokio::spawn(driver.run(nudged));
+        let mut run = Box::pin(driver.run(nudged));
+        tokio::spawn(poll_fn(move |context| {
+            waker.register(context.waker());
+            run.as_mut().poll(context)
+        }));
         Self(Arc::new(Inner {
             shared,
             nudges,

@@ -160,6 +160,9 @@ pub enum Obstacle {
     /// The ledger's date had passed that of the signature when the request got its place.
     #[error("its signature expired: compare this machine's clock with the ledger's date")]
     SignatureExpired,
+    /// The key's token is slow, or cannot be reached.
+    #[error("the key has not signed: {0}")]
+    Unsigned(Arc<str>),
     /// The replica turned the call away for now.
     #[error("replica {0} said: {1}")]
     TurnedAway(ReplicaId, Arc<str>),

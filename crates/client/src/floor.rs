@@ -86,7 +86,7 @@ impl Client {
                 client,
                 timeline: Some(timeline.0),
                 requests: vec![(&request).into()],
-                signature: self.0.shared.signer.sign(timeline, client, &[request]),
+                signature: self.sign(timeline, client, &[request]).await?,
                 approval: None,
                 since: None,
                 since_time_us: None,

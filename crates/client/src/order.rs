@@ -46,7 +46,7 @@ impl Client {
             client,
             timeline: Some(timeline.0),
             requests: requests.iter().map(Into::into).collect(),
-            signature: self.0.shared.signer.sign(timeline, client, requests),
+            signature: self.sign(timeline, client, requests).await?,
             approval: Some(approval.into()),
             since,
             since_time_us,

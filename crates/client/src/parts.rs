@@ -19,7 +19,10 @@ impl Parts {
     /// Opens no connection.
     pub fn new(profile: &Profile, key: &MemberKey, options: Options) -> Result<Self, Error> {
         let directory = Directory::new(profile, Dialer::new(profile, Some(key), None)?)?;
-        Ok(Self { shared: Arc::new(Shared::of_member(profile, key, options)), directory })
+        Ok(Self {
+            shared: Arc::new(Shared::of_member(profile, &key.clone().into(), options)),
+            directory,
+        })
     }
 
     /// The replicas that take requests.

@@ -115,15 +115,18 @@ impl Connector {
         loop {
             let refresh = async {
                 self.express.refresh().await?;
-                self.banks.renew(banks::AGE_MAX).await
+                self.banks.renew(banks::AGE_MAX).await?;
+                self.client.check_key().await
             };
             match refresh.await {
-                Ok(_) => {
-                    *self.contact.lock() =
-                        (Some(Instant::now()), "the ledger has stopped answering".into())
+                Ok(()) => {
+                    *self.contact.lock() = (
+                        Some(Instant::now()),
+                        "the ledger or the key's token has stopped answering".into(),
+                    )
                 }
                 Err(error) => {
-                    tracing::warn!("cannot read the ledger: {error}");
+                    tracing::warn!("not ready: {error}");
                     *self.contact.lock() = (None, error.to_string());
                 }
             }

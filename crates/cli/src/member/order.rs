@@ -8,9 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use ed25519_dalek::Signer;
+
 use kestrel_client::{Error, Freshness, Since};
-use kestrel_types::{Admin, MemberId, MemberKey, Operation, Outcome, Place, Request, Role};
+use kestrel_types::{Admin, MemberId, Operation, Outcome, Place, Request, Role};
 
 use super::{
     attempt::{SINCE_HELP, parse_since},
@@ -70,23 +70,23 @@ pub(super) async fn run(Args { command, connection }: Args, json: bool) -> Resul
     }
 }
 
-fn approve(path: &Path, key: &MemberKey, json: bool) -> Result<ExitCode> {
-    let signer = key.signer.as_ref().zip(key.public_key());
-    let signer = signer.filter(|_| key.identity.member == MemberId::OPERATOR);
-    let ((signer, public_key), id) =
-        (signer.context("that is not an approver's key")?, key.identity.key);
+fn approve(path: &Path, key: &kestrel_client::Key, json: bool) -> Result<ExitCode> {
+    let signer = key.signer.as_ref().filter(|_| key.bearer.identity.member == MemberId::OPERATOR);
+    let signer = signer.context("that is not an approver's key")?;
+    let (public_key, id) = (signer.public_key(), key.bearer.identity.key);
+    let sign = |message| signer.sign(&message).context("nothing was signed");
     let signed = if warrant::is_in(path) {
         let mut order = warrant::read(path)?;
         confirm(&warrant::in_words(&order))?;
         order.signatures.retain(|(earlier, _)| *earlier != public_key);
-        order.signatures.push((public_key, signer.sign(&order.message())));
+        order.signatures.push((public_key, sign(order.message())?));
         warrant::write(path, &order)?;
         warrant::to_json(&order)
     } else {
         let mut file = OrderFile::read(path)?;
         confirm(&file.in_words())?;
         file.approval.signatures.retain(|(earlier, _)| *earlier != id);
-        file.approval.signatures.extend(key.approve(file.order()));
+        file.approval.signatures.push((id, sign(file.order().message())?));
         file.write(path)?;
         file.to_json()
     };

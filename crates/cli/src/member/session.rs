@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
-use kestrel_client::{Client, Decision, Delay, Error, Freshness, Obstacle, Options, Profile};
+use kestrel_client::{Client, Decision, Delay, Error, Freshness, Key, Obstacle, Options, Profile};
 use kestrel_types::{Identity, MemberId, MemberKey, Operation, Outcome, Refusal};
 use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
@@ -24,6 +24,7 @@ use crate::{
     layout::{DEV_DIR, Layout},
     output::{note, show},
     revocations::{ExactKey, Revocations, revoked_by},
+    token_key::TokenFile,
 };
 
 /// A wait longer than this is explained while it lasts.
@@ -93,15 +94,15 @@ impl Connection {
     }
 
     /// The key that --key names, for a command that makes no connection.
-    pub(super) fn named_key(&self) -> Result<MemberKey> {
-        read_key(self.key.as_ref().context("name your key's file with --key")?)
+    pub(super) fn named_key(&self) -> Result<Key> {
+        open_key(self.key.as_ref().context("name your key's file with --key")?)
     }
 
     /// Connects with the key that was named, or else with that of `default`.
     pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
         let profile = self.cluster.load()?;
         let (key, path) = self.key_or(&self.layout().key(default))?;
-        let own = ExactKey::from(&key);
+        let own = ExactKey::from(&key.bearer);
         let (client, profile) = self.connect_with(profile, (key, path))?;
         let revocations = Revocations(self.layout().revocations(), profile.cluster);
         Ok(Session {
@@ -115,9 +116,9 @@ impl Connection {
     }
 
     /// The key that was named, or else the one in the file `default`, and its file.
-    fn key_or(&self, default: &Path) -> Result<(MemberKey, PathBuf)> {
+    fn key_or(&self, default: &Path) -> Result<(Key, PathBuf)> {
         let path = self.key_path_or(default);
-        Ok((read_key(&path).context("no key: name one with --key or --as")?, path))
+        Ok((open_key(&path).context("no key: name one with --key or --as")?, path))
     }
 
     pub(crate) fn key_path_or(&self, default: &Path) -> PathBuf {
@@ -139,7 +140,7 @@ impl Connection {
     fn connect_with(
         &self,
         profile: Profile,
-        (key, path): (MemberKey, PathBuf),
+        (key, path): (Key, PathBuf),
     ) -> Result<(Client, Profile)> {
         let deadline = self.deadline();
         let signature_lifetime = Duration::from_secs(self.signature_lifetime_s.into());
@@ -151,21 +152,40 @@ impl Connection {
             prefer_observers: self.prefer_observers,
             ..Options::default()
         };
-        let usual = [path.with_extension("pem"), self.layout().certificate(key.identity.member)];
-        let client = match self.certificate.clone().or(usual.into_iter().find(|path| path.exists()))
-        {
-            None => Client::new(&profile, key, options)?,
-            Some(path) => {
-                let pem = fs::read_to_string(&path).with_context(|| path.display().to_string())?;
-                Client::with_certificate(&profile, key, &pem, options)?
-            }
-        };
+        let usual =
+            [path.with_extension("pem"), self.layout().certificate(key.bearer.identity.member)];
+        let certificate = self.certificate.clone().or(usual.into_iter().find(|path| path.exists()));
+        let read =
+            |path: PathBuf| fs::read_to_string(&path).with_context(|| path.display().to_string());
+        let client = Client::with_key(
+            &profile,
+            &key,
+            certificate.map(read).transpose()?.as_deref(),
+            options,
+        )?;
         Ok((client, profile))
     }
 }
 
+/// The key in a file. Of one that signs in a token, that is only its bearer key.
 pub(crate) fn read_key(path: &Path) -> Result<MemberKey> {
-    let key = || anyhow::Ok(fs::read_to_string(path)?.trim().parse()?);
+    parse_key(path, |token| token.bearer())
+}
+
+/// Likewise, with the means to sign.
+fn open_key(path: &Path) -> Result<Key> {
+    parse_key(path, TokenFile::key)
+}
+
+pub(crate) fn parse_key<K: From<MemberKey>>(
+    path: &Path,
+    of_token: impl FnOnce(TokenFile) -> Result<K>,
+) -> Result<K> {
+    let key = || {
+        let text = fs::read_to_string(path)?;
+        TokenFile::parse(&text)?
+            .map_or_else(|| Ok(text.trim().parse::<MemberKey>()?.into()), of_token)
+    };
     key().with_context(|| path.display().to_string())
 }
 

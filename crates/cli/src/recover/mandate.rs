@@ -21,7 +21,8 @@ pub(super) fn operator_key(layout: &Layout, named: Option<&Path>) -> Result<Memb
 /// What the approvers are asked to allow.
 pub(super) fn subject(layout: &Layout, holder: Option<&Path>) -> Result<(ClusterId, Power)> {
     let holder = operator_key(layout, holder)?.public_key();
-    let holder = holder.context("an order is given to a signing key: name one with --key")?;
+    let holder = holder
+        .context("an order is given to a signing key that is in a file: name one with --key")?;
     Ok((Profile::load(layout.profile())?.cluster, Power::Recover(holder)))
 }
 
