@@ -1,4 +1,4 @@
-"""Real connectors for the tests, and the messages that a hub sends them."""
+"""Real connectors for the tests, and the messages that a hub sends them. Each ISO message that comes back is validated."""
 
 import json
 import os
@@ -16,6 +16,7 @@ from typing import Any
 from xml.etree import ElementTree
 
 from cluster import KESTREL, PATIENCE_S, ROOT
+from schema import validate
 
 INSTANT = (ROOT / "docs/files/instant.xml").read_text()
 IBANS = {1: "DE89370400440532013000", 2: "NL91ABNA0417164300"}
@@ -71,7 +72,10 @@ class Connector:
 
     def ask(self, method: str, path: str, body: Any = None, **headers: str) -> Answer:
         with self.open(method, path, body, **headers) as response:
-            return Answer(response.status, response.getheader("kestrel-status"), response.read().decode())
+            text = response.read().decode()
+            if response.getheader("content-type") == "application/xml":
+                validate(text)
+            return Answer(response.status, response.getheader("kestrel-status"), text)
 
     def send(self, message: str | bytes | dict[str, Any] | list[Any], query: str = "") -> Answer:
         text = message if isinstance(message, str | bytes) else json.dumps(message)
@@ -80,14 +84,18 @@ class Connector:
     def events(self, query: str = "", **headers: str) -> Iterator[Event]:
         """Those with no data too, whose kind is empty."""
         with self.open("GET", f"/v1/messages?{query}", **headers) as response:
+            if response.status == 503:
+                raise ConnectionError(response.read())
             assert response.status == 200, response.read()
             fields: dict[str, str] = {}
             for line in response:
                 if line == b"\n":
+                    if fields.get("data", "").startswith("<"):
+                        validate(fields["data"])
                     yield Event(fields.get("event", ""), fields.get("data", ""), fields["id"])
                     fields = {}
                 else:
-                    name, _, value = line.decode().removesuffix("\n").partition(": ")
+                    name, _, value = line.decode(errors="replace").removesuffix("\n").partition(": ")
                     fields[name] = value
 
     def so_far(self, query: str = "", **headers: str) -> list[Event]:
@@ -175,3 +183,10 @@ def payment(kind: str = "offer", **fields: Any) -> dict[str, Any]:
     lifetime = {"lifetime_ms": 3_600_000} if kind == "offer" else {}
     usual = {"type": kind, "id": str(uuid.uuid4()), "instructed": now(), "amount": "1.00", "currency": "EUR"}
     return usual | parties | lifetime | fields
+
+
+def camt_029(payment_id: str, name: str) -> str:
+    reason = "<CxlStsRsnInf><Rsn><Prtry>AM04</Prtry></Rsn></CxlStsRsnInf>"
+    refusal = f"<TxInfAndSts><CxlStsId>{name}</CxlStsId><OrgnlUETR>{payment_id}</OrgnlUETR>{reason}</TxInfAndSts>"
+    header = f"<Assgnmt><Id>{fresh()}</Id><CreDtTm>{now()}</CreDtTm></Assgnmt><Sts><Conf>RJCR</Conf></Sts>"
+    return f"<Document><RsltnOfInvstgtn>{header}<CxlDtls>{refusal}</CxlDtls></RsltnOfInvstgtn></Document>"

@@ -1,4 +1,4 @@
-"""Holds the messages that Kestrel writes to an independent library.
+"""Holds the messages that Kestrel writes to their schemas, and to an independent library.
 
 The library keeps only what its model of the schema has, and writes that in the schema's order. So a message that comes
 back the same has no unknown, misplaced or mistyped element.
@@ -12,6 +12,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from cluster import KESTREL, ROOT, dev
+from schema import validate
 
 MARKUP = "</Ustrd><&\"']]>\x1b\uffff Zoë"
 # Details that no file would give: a payer may write anything.
@@ -78,6 +79,7 @@ def test_an_independent_library_keeps_all_that_is_written(tmp_path: Path) -> Non
     subprocess.run(["java", "-cp", f"{ROOT}/target/iso20022/*", reader, *files], check=True)
     kept = {file.stem: ElementTree.parse(f"{file}.kept").getroot() for file in files}
     for file in files:
+        validate(file.read_bytes())
         assert content(kept[file.stem]) == content(ElementTree.parse(file).getroot()), file.name
 
     assert [it.text for it in kept["mixed"].iterfind(".//{*}TxSts")] == ["ACSC", "RJCT"]

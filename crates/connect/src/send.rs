@@ -202,11 +202,12 @@ const STATUS_HEADER: HeaderName = HeaderName::from_static("kestrel-status");
 
 fn urgency(status: &Status) -> (StatusCode, u8) {
     match status {
-        Status::Settled(_) => (StatusCode::OK, 0),
+        Status::Settled(_) | Status::Notified(_) => (StatusCode::OK, 0),
         Status::Offered(_) => (StatusCode::OK, 1),
         Status::Rejected(..) => (StatusCode::OK, 2),
         Status::Refused(..) => (StatusCode::OK, 3),
         Status::Withheld(..) => (StatusCode::CONFLICT, 0),
+        Status::Unknown(Error::NotFound(_)) => (StatusCode::NOT_FOUND, 0),
         // Sending these again would not help.
         Status::Unknown(Error::TooOld) => (StatusCode::CONFLICT, 1),
         Status::Unknown(Error::Unknown(it)) if it.obstacle == Obstacle::StrayAnswer => {

@@ -24,7 +24,7 @@ use kestrel_files::{
     Directory,
     write::{Inbox, Message},
 };
-use kestrel_types::{Height, Place};
+use kestrel_types::Height;
 use rayon::{iter::ParallelIterator, slice::ParallelSlice};
 use tokio::sync::mpsc;
 
@@ -190,10 +190,7 @@ impl Reader<'_> {
             let read = self.start.read.filter(|it| is_first && it.1 == time).map_or(0, |it| it.0);
             for (message, count) in shared.iter().zip(1..).skip(read) {
                 let after = match count == shared.len() {
-                    true => Position {
-                        cursor: next.at(Place { index: place.index + 1, ..place }),
-                        read: None,
-                    },
+                    true => Position { cursor: next.at(message.next_place()), read: None },
                     false => Position { cursor: next.at(place), read: Some((count, time)) },
                 };
                 events.push((message, after));

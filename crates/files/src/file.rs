@@ -9,8 +9,8 @@ use std::{
 use jiff::Timestamp;
 use kestrel_sheet::SheetError;
 use kestrel_types::{
-    AccountId, Amount, Currency, DETAILS_BYTES_MAX, MemberId, Operation, PaymentId, Reason,
-    ReturnOf, Transfer,
+    AccountId, Amount, Currency, DETAILS_BYTES_MAX, MemberId, NoticeKind, Operation, PaymentId,
+    Reason, ReturnOf, Transfer,
 };
 
 use crate::ids::IdSource;
@@ -45,7 +45,7 @@ pub struct PaymentFile {
 pub struct Item {
     /// Where it begins, counting from 1.
     pub line: u64,
-    /// The id that it is sent under, or that of the offer which it answers.
+    /// The id that it is sent under, or that of the offer which it answers, or of the payment that it asks about.
     pub id: PaymentId,
     /// What a report calls it.
     pub names: Names,
@@ -144,6 +144,16 @@ pub enum Action {
         currency: Currency,
         original: Original,
     },
+    /// A recall or its refusal. The member that it goes `to` is looked up if the file names none.
+    Notice {
+        kind: NoticeKind,
+        payment_id: PaymentId,
+        to: Option<MemberId>,
+        reason: Option<Reason>,
+        original: Original,
+    },
+    /// The question how a payment stands. Nothing is sent for it.
+    Enquiry { payer: Option<MemberId>, original: Original },
 }
 
 /// What the sender says of a file.
@@ -201,6 +211,15 @@ impl PaymentFile {
         self.format == "json"
     }
 
+    /// Whether it could pay twice, and so has its name claimed. An offer can end only once.
+    pub(crate) fn needs_claims(&self) -> bool {
+        !self.is_json() && self.items[0].action.money().is_some()
+    }
+
+    pub(crate) fn is_enquiry(&self) -> bool {
+        matches!(self.items[0].action, Action::Enquiry { .. })
+    }
+
     /// Whether a customer chose its `MsgId`, or its payments' ids would change with another. A bank gives any other
     /// message a new `MsgId` itself.
     pub(crate) fn can_be_renamed(&self) -> bool {
@@ -216,12 +235,25 @@ impl Action {
         match *self {
             Self::Pay { ref transfer, currency, .. } => Some((transfer.amount, currency)),
             Self::Return { amount, currency, .. } => Some((amount, currency)),
-            Self::Answer { .. } => None,
+            Self::Answer { .. } | Self::Notice { .. } | Self::Enquiry { .. } => None,
         }
     }
 }
 
 impl Item {
+    /// One with no details, and no claims.
+    pub(crate) fn new(line: u64, id: PaymentId, names: Names, action: Action) -> Self {
+        Self {
+            line,
+            id,
+            names,
+            action,
+            details: Vec::new(),
+            deadline: None,
+            origin: Origin::default(),
+        }
+    }
+
     /// Fails if its details are too long for a payment.
     pub fn check_details(&self) -> Result<(), String> {
         match self.details.len() {

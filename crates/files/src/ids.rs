@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use kestrel_types::{AccountId, PaymentId};
+use kestrel_types::{AccountId, NoticeKind, PaymentId};
 
 use crate::directory::Resolved;
 
@@ -72,4 +72,9 @@ pub(crate) fn of_transaction(name: &str) -> Option<PaymentId> {
 /// The id of a payment's return that has this `RtrId`.
 pub(crate) fn of_return(payment: PaymentId, name: &str) -> PaymentId {
     PaymentId::from_name(&format!("return\0{payment}\0{name}"))
+}
+
+/// The id of a recall or a refusal that has this name.
+pub(crate) fn of_notice(kind: NoticeKind, payment: PaymentId, name: &str) -> PaymentId {
+    PaymentId::from_name(&format!("notice\0{}\0{payment}\0{name}", kind.number()))
 }

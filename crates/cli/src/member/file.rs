@@ -88,7 +88,7 @@ enum Command {
 
 #[derive(clap::Args, Clone)]
 struct Input {
-    /// CSV, or a pain.001, pacs.008, pacs.002 or pacs.004.
+    /// CSV, or a pain.001, pacs.008, pacs.002, pacs.004, camt.056, camt.029 or pacs.028.
     file: PathBuf,
     /// Refuse the file unless it has this many transactions.
     #[arg(long)]
@@ -285,7 +285,7 @@ fn exit_code((item, status): (&Item, &Status)) -> u8 {
     match status {
         // The file asked for this.
         Status::Rejected(..) if matches!(item.action, Action::Answer { .. }) => 0,
-        Status::Settled(_) | Status::Offered(_) => 0,
+        Status::Settled(_) | Status::Offered(_) | Status::Notified(_) => 0,
         Status::Refused(..) | Status::Rejected(..) => 3,
         Status::Withheld(..) => 4,
         Status::Unknown(_) => 5,

@@ -43,6 +43,11 @@ impl Shared {
         gather(named.chain(message.all("OrgnlGrpInf")), 0).map(Self)
     }
 
+    /// Of a message that has an assignment in place of a group header.
+    pub(super) fn of_assignment(id: &str) -> Self {
+        Self(Elements::from_iter([("MsgId".into(), id.into())]))
+    }
+
     /// These with the elements of a group or a transaction, each of which replaces one of its name.
     pub(super) fn with(&self, parent: Element<'_>) -> Result<Self> {
         let mut own = gather(parent.children().filter(|it| !LEFT_OUT.contains(&it.name())), 0)?;

@@ -1,4 +1,4 @@
-//! The four messages that a member sends. Only what bears on the ledger is interpreted, and no schema is applied.
+//! The messages that a member sends. Only what bears on the ledger is interpreted, and no schema is applied.
 
 use std::{borrow::Cow, cell::OnceCell};
 
@@ -12,6 +12,7 @@ use super::{
     earliest_time,
     element::{Element, Result},
     parties::{self, Role},
+    recalls,
     statuses::{self, Verdict},
     transfer,
 };
@@ -28,14 +29,20 @@ enum Kind {
     Transfer,
     Status,
     Return,
+    Recall,
+    Refusal,
+    Enquiry,
 }
 
 /// Each message's element and name. The earliest versions have their name and number as their element.
-const MESSAGES: [(&str, &str, Kind); 4] = [
+const MESSAGES: [(&str, &str, Kind); 7] = [
     ("CstmrCdtTrfInitn", "pain.001", Kind::Initiation),
     ("FIToFICstmrCdtTrf", "pacs.008", Kind::Transfer),
     ("FIToFIPmtStsRpt", "pacs.002", Kind::Status),
     ("PmtRtr", "pacs.004", Kind::Return),
+    ("FIToFIPmtCxlReq", "camt.056", Kind::Recall),
+    ("RsltnOfInvstgtn", "camt.029", Kind::Refusal),
+    ("FIToFIPmtStsReq", "pacs.028", Kind::Enquiry),
 ];
 
 /// What changes how or when money moves, and cannot be done here: an element, and its text if only that one does.
@@ -83,14 +90,16 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
                 .map(|(_, name, kind)| (element, *name, *kind))
         });
     let (message, name, kind) = messages.next().ok_or_else(|| {
-        FileError::Whole("the XML holds no pain.001, pacs.008, pacs.002 or pacs.004".into())
+        FileError::Whole("the XML holds no pain.001, pacs.008, pacs.002, pacs.004, camt.056, camt.029 or pacs.028".into())
     })?;
     if let Some((second, ..)) = messages.next() {
         return Err(second.error("begins a second message: give each its own file"));
     }
 
-    let header = message.require(&["GrpHdr"])?;
-    let message_id = header.text_at(&["MsgId"])?.ok_or_else(|| header.lacks(&["MsgId"]))?;
+    let is_assigned = matches!(kind, Kind::Recall | Kind::Refusal);
+    let [header, id] = if is_assigned { ["Assgnmt", "Id"] } else { ["GrpHdr", "MsgId"] };
+    let header = message.require(&[header])?;
+    let message_id = header.text_at(&[id])?.ok_or_else(|| header.lacks(&[id]))?;
     check_supported(header, Element { node: document.root(), line_ends })?;
     let new_name = terms.message_id.clone().filter(|it| !it.is_empty() && *it != message_id);
     let mut reader = Reader {
@@ -101,8 +110,13 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         due: None,
         first_due: None,
         shared_dates: dates(header).collect(),
-        shared: Shared::of_message(message)?,
+        shared: if is_assigned {
+            Shared::of_assignment(&message_id)
+        } else {
+            Shared::of_message(message)?
+        },
     };
+    let moneyless = |shared| recalls::Reader { directory, terms, message_id: &message_id, shared };
     let items = match kind {
         Kind::Initiation => reader.initiation(message),
         Kind::Transfer => message.all("CdtTrfTxInf").map(|it| reader.credit_transfer(it)).collect(),
@@ -111,12 +125,15 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
             let group = message.find(&["OrgnlGrpInf"])?;
             message.all("TxInf").map(|it| reader.payment_return(it, group)).collect()
         }
+        Kind::Recall => moneyless(&reader.shared).recalls(message),
+        Kind::Refusal => moneyless(&reader.shared).refusals(message),
+        Kind::Enquiry => moneyless(&reader.shared).enquiries(message),
     }?;
-    if kind != Kind::Status {
+    if matches!(kind, Kind::Initiation | Kind::Transfer | Kind::Return) {
         header.require(&["NbOfTxs"])?;
         check_totals(header, &items)?;
     }
-    if new_name.is_some() && matches!(kind, Kind::Status | Kind::Return) {
+    if new_name.is_some() && !matches!(kind, Kind::Initiation | Kind::Transfer) {
         return Err(FileError::Whole(
             "--message-id is only for CSV and for messages of payments".into(),
         ));
@@ -305,15 +322,12 @@ impl<'a> Reader<'a> {
             };
             let (names, id, original) = original(transaction)?;
             let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
-            items.push(Item {
-                line: transaction.line(),
+            items.push(Item::new(
+                transaction.line(),
                 id,
                 names,
-                action: Action::Answer { payer, rejection, original },
-                details: Vec::new(),
-                deadline: None,
-                origin: Origin::default(),
-            });
+                Action::Answer { payer, rejection, original },
+            ));
         }
         Ok(items)
     }
@@ -447,7 +461,7 @@ fn by_transaction_id(names: &Names) -> Option<(PaymentId, IdSource)> {
 }
 
 /// The payment that a status or a return is about.
-fn original(transaction: Element<'_>) -> Result<(Names, PaymentId, Original)> {
+pub(super) fn original(transaction: Element<'_>) -> Result<(Names, PaymentId, Original)> {
     let (names, id) =
         identify(transaction, ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"])?;
     let (id, _) = id.ok_or_else(|| transaction.error("has neither OrgnlUETR nor OrgnlTxId"))?;

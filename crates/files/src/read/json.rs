@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use jiff::{SignedDuration, Timestamp};
 use kestrel_types::{
-    Amount, Currency, MemberId, OFFER_LIFETIME_MS_MAX, PaymentId, Reason, ReturnOf,
+    Amount, Currency, MemberId, NoticeKind, OFFER_LIFETIME_MS_MAX, PaymentId, Reason, ReturnOf,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -16,7 +16,6 @@ use super::{
 use crate::{
     Action, Directory, FileError, Item, Names, Original, PaymentFile, details,
     directory::{self, Resolved},
-    file::Origin,
     ids,
     write::{identifier, uetr, unhyphenated},
 };
@@ -37,6 +36,9 @@ enum Instruction {
     Accept(Answer),
     Reject(Answer),
     Return(Return),
+    Recall(Notice),
+    RefuseRecall(Notice),
+    Status(Enquiry),
 }
 
 #[derive(Deserialize)]
@@ -85,6 +87,25 @@ struct Return {
     text: Option<String>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Notice {
+    id: String,
+    instructed: String,
+    payment: String,
+    payer: Option<Value>,
+    payee: Option<Value>,
+    reason: Option<String>,
+    text: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Enquiry {
+    id: String,
+    payer: Option<Value>,
+}
+
 pub(super) fn read_one(
     text: &str,
     directory: &Directory,
@@ -128,6 +149,15 @@ impl Instruction {
             Self::Accept(it) => (it.read(None)?, None),
             Self::Reject(it) => (it.read(Some(reason(it.reason.as_deref())?))?, None),
             Self::Return(it) => it.read()?,
+            Self::Recall(it) => it.read(NoticeKind::Recall)?,
+            Self::RefuseRecall(it) => it.read(NoticeKind::RecallRefusal)?,
+            Self::Status(Enquiry { id, payer }) => {
+                let action = Action::Enquiry {
+                    payer: payer.as_ref().map(member).transpose()?,
+                    original: Original::default(),
+                };
+                (item(payment_id("id", &id)?, Names::default(), action), None)
+            }
         };
         item.check_details().map_err(|_| {
             format!("its parties and texts take over {} bytes", kestrel_types::DETAILS_BYTES_MAX)
@@ -222,9 +252,7 @@ impl Answer {
 
 impl Return {
     fn read(self) -> Result<(Item, Option<Timestamp>)> {
-        // Every spelling of a UUID is one id. This one fits a `RtrId`.
-        let own = payment_id("id", &self.id)?;
-        let name = self.id.parse::<PaymentId>().map_or(self.id, |_| unhyphenated(own));
+        let name = own_name(&self.id)?;
         let payment_id = payment_id("payment", &self.payment)?;
         let of = ReturnOf { payment_id, reason: reason(self.reason.as_deref())? };
         let (amount, currency) = money(&self.amount, &self.currency)?;
@@ -244,16 +272,39 @@ impl Return {
     }
 }
 
-fn item(id: PaymentId, names: Names, action: Action) -> Item {
-    Item {
-        line: 1,
-        id,
-        names,
-        action,
-        details: Vec::new(),
-        deadline: None,
-        origin: Origin::default(),
+impl Notice {
+    fn read(self, kind: NoticeKind) -> Result<(Item, Option<Timestamp>)> {
+        let (name, payment_id) = (own_name(&self.id)?, payment_id("payment", &self.payment)?);
+        let (to, itself, [own, information]) = match kind {
+            NoticeKind::Recall => (&self.payee, &self.payer, ["CxlId", "CxlRsnInf"]),
+            _ => (&self.payer, &self.payee, ["CxlStsId", "CxlStsRsnInf"]),
+        };
+        if itself.is_some() {
+            return Err("a recall names only the `payee`, and its refusal only the `payer`".into());
+        }
+        let details = encode(json!({
+            own: name,
+            "OrgnlTxId": Some(&self.payment).filter(|it| it.parse::<PaymentId>().is_err()),
+            information: { "AddtlInf": lines(self.text.as_deref(), 105) },
+        }));
+        let (to, reason) = (
+            to.as_ref().map(member).transpose()?,
+            self.reason.as_deref().map(|it| reason(Some(it))).transpose()?,
+        );
+        let action = Action::Notice { kind, payment_id, to, reason, original: Original::default() };
+        let item = item(ids::of_notice(kind, payment_id, &name), Names::default(), action);
+        Ok((Item { details, ..item }, Some(time(&self.instructed)?)))
     }
+}
+
+fn item(id: PaymentId, names: Names, action: Action) -> Item {
+    Item::new(1, id, names, action)
+}
+
+/// The name of a return or a notice. Every spelling of a UUID is one id, and this one fits an identifier.
+fn own_name(id: &str) -> Result<String> {
+    let own = payment_id("id", id)?;
+    Ok(id.parse::<PaymentId>().map_or_else(|_| id.into(), |_| unhyphenated(own)))
 }
 
 fn field<T, E: Display>(name: &str, text: &str, read: std::result::Result<T, E>) -> Result<T> {
@@ -284,7 +335,7 @@ fn money(amount: &Value, code: &str) -> Result<(Amount, Currency)> {
 
 fn member(id: &Value) -> Result<MemberId> {
     let number = id.as_u64().or_else(|| id.as_str()?.parse().ok());
-    number.map(MemberId).ok_or_else(|| "`payer` must be a member's id".into())
+    number.map(MemberId).ok_or_else(|| format!("{id} is not a member's id"))
 }
 
 fn reason(code: Option<&str>) -> Result<Reason> {

@@ -5,6 +5,7 @@ mod element;
 mod iso20022;
 mod json;
 mod parties;
+mod recalls;
 mod statuses;
 mod table;
 #[cfg(test)]
@@ -42,7 +43,7 @@ impl Input {
 }
 
 impl PaymentFile {
-    /// Reads CSV, or a pain.001, pacs.008, pacs.002 or pacs.004 of any version. Its content says which.
+    /// Reads CSV, or any version of a message that a member sends. Its content says which.
     pub fn read(bytes: &[u8], directory: &Directory, terms: &Terms) -> Result<Self, FileError> {
         Self::read_text(&decode(bytes)?, directory, terms)
     }

@@ -137,3 +137,13 @@ pub(super) fn payer(
         unknown.text()
     )))
 }
+
+/// The member that an agent is, if the directory shows that.
+pub(super) fn member(
+    directory: &Directory,
+    agent: Option<Element<'_>>,
+) -> Result<Option<MemberId>> {
+    let bank = Bank::of(agent)?;
+    let listed = bank.bic.map(|bic| bic.parse(|text| directory.member(text))).transpose()?;
+    Ok(listed.flatten().or(bank.member))
+}

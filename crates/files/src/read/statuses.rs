@@ -21,7 +21,7 @@ pub(super) fn read(message: Element<'_>) -> Result<Vec<Answer<'_>>> {
     }
     let mut answers = Vec::new();
     for transaction in message.all("TxInfAndSts") {
-        transaction.find(&["OrgnlGrpInf"])?.map(check_subject).transpose()?;
+        check_is_of_transfer(transaction)?;
         let at = match transaction.text_at(&["OrgnlGrpInf", "OrgnlMsgId"])? {
             None => (groups.len() == 1).then_some(0),
             name => groups.iter().position(|(_, of_group, _)| *of_group == name),
@@ -46,15 +46,21 @@ fn verdict(status: Element<'_>) -> Result<Verdict> {
     }
 }
 
+pub(super) fn check_is_of_transfer(transaction: Element<'_>) -> Result<()> {
+    transaction.find(&["OrgnlGrpInf"])?.map_or(Ok(()), check_subject)
+}
+
 /// The status of a return, a recall, an enquiry or a cover repeats the ids of a payment, but is no answer to its offer.
-fn check_subject(group: Element<'_>) -> Result<()> {
+pub(super) fn check_subject(group: Element<'_>) -> Result<()> {
     let is_other = |name: &Element<'_>| {
         let name = name.text().to_lowercase();
         ["pacs.", "camt."].iter().any(|it| name.contains(it)) && !name.contains("pacs.008")
     };
     group.find(&["OrgnlMsgNmId"])?.filter(is_other).map_or(Ok(()), |name| {
-        Err(name
-            .error(format_args!("is {}, but only a credit transfer can be answered", name.text())))
+        Err(name.error(format_args!(
+            "is {}, but only a credit transfer can be answered, recalled or asked about",
+            name.text()
+        )))
     })
 }
 

@@ -25,8 +25,7 @@ impl Run<'_> {
     /// Binds the file's name to its rows, unless the name stands for others.
     pub(super) async fn admit(&mut self) -> Result<Admission, SendError> {
         let (name, content) = (self.name(), Content::of(&self.file.items));
-        // An offer can end only once, so its answer needs no claim.
-        if matches!(self.file.items[0].action, Action::Answer { .. }) {
+        if !self.file.needs_claims() {
             self.claim_late_run().await?;
             return Ok(Admission::Granted(Vec::new()));
         }
@@ -117,6 +116,7 @@ impl Run<'_> {
             Action::Pay { .. } => "",
             Action::Return { .. } => "returns\0",
             Action::Answer { .. } => "answers\0",
+            Action::Notice { .. } | Action::Enquiry { .. } => "notices\0",
         };
         format!("{kind}{}", name.map_or("", String::as_str))
     }

@@ -165,7 +165,7 @@ pub(super) fn likeness(file: &PaymentFile, item: &Item) -> Option<String> {
         }
         Action::Pay { .. } => first(2),
         Action::Return { .. } => first(1),
-        Action::Answer { .. } => return None,
+        Action::Answer { .. } | Action::Notice { .. } | Action::Enquiry { .. } => return None,
     };
     Some(format!("ids\0{message_id}\0{}\0{row}", amount(item)))
 }

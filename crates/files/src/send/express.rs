@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use super::{
-    Common, Run, SendError, Sent, Status, age, check_paying_accounts, claim::Content,
+    Common, Run, SendError, Sent, Status, age, check_paying_accounts, claim::Content, enquire,
     history::SEARCHED_MAX, send_with, watch::Watch,
 };
-use crate::{Action, KnownOffers, PaymentFile};
+use crate::{KnownOffers, PaymentFile};
 
 /// The most messages that go through `send` at once. Each makes dozens of reads.
 const FULL_RUNS_MAX: usize = 8;
@@ -75,6 +75,9 @@ impl Express {
     /// Sends a message or an instruction as [`send`](super::send) does. But an instant payment whose time is up is
     /// refused in the ledger, so that its sender has a final answer even if an earlier attempt is on its way.
     pub async fn send(&self, file: &PaymentFile) -> Result<Sent, SendError> {
+        if file.is_enquiry() {
+            return Box::pin(enquire::answer(&self.client, &self.common, file)).await;
+        }
         let facts = self.facts().await?;
         if facts.suffice_for(file)
             && let Some(sent) = self.send_by(facts, file).await?
@@ -103,9 +106,9 @@ impl Express {
 
     async fn claim_and_pay(&self, run: &mut Run<'_>) -> Result<Option<Vec<Status>>, SendError> {
         let (file, mut bindings) = (run.file, vec![Ok(None); run.file.items.len()]);
-        if is_answer(file) {
+        if !could_pay_twice(file) {
             return Ok(Some(run.pay(&bindings).await?));
-        } else if !file.is_json() {
+        } else if file.needs_claims() {
             if !self.watch.clears(run).await? {
                 return Ok(None);
             }
@@ -232,7 +235,7 @@ impl Facts {
         };
         let is_plain = !file.is_late && file.new_name.is_none();
         file.is_json()
-            || is_plain && is_answer(file)
+            || is_plain && !could_pay_twice(file)
             || is_plain
                 && file.created.is_some_and(is_new)
                 && file.due.as_ref().is_none_or(|it| it.time <= self.date)
@@ -240,8 +243,8 @@ impl Facts {
     }
 }
 
-fn is_answer(file: &PaymentFile) -> bool {
-    matches!(file.items[0].action, Action::Answer { .. })
+fn could_pay_twice(file: &PaymentFile) -> bool {
+    file.items[0].action.money().is_some()
 }
 
 /// The date of the last block from `first` to `newest` that is from before rules 4.

@@ -6,6 +6,7 @@ mod bind;
 mod carry;
 mod claim;
 mod ends;
+mod enquire;
 mod express;
 mod history;
 mod old;
@@ -119,7 +120,9 @@ async fn send_with(
     file: &PaymentFile,
     progress: &dyn Fn(&'static str, usize),
 ) -> Result<Sent, SendError> {
-    if file.message_id.is_none() {
+    if file.is_enquiry() {
+        return enquire::answer(client, common, file).await;
+    } else if file.message_id.is_none() {
         let why = "the file has no name, so a changed copy could not be told from a new file: give --message-id, \
                    such as wages-2027-01, now and at every later run";
         return Err(FileError::Whole(why.into()).into());

@@ -7,9 +7,15 @@ use futures_util::{
     future::{LocalBoxFuture, Shared},
 };
 use kestrel_client::{Client, Error, Freshness, PaymentSearch, Received};
-use kestrel_types::{Amount, Currency, LedgerEvent, MemberId, OpenOffer, Operation, PaymentId};
+use kestrel_types::{
+    Amount, Currency, LedgerEvent, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId,
+};
 
-use super::{Run, SendError, age, status::UETR_ADVICE};
+use super::{
+    Run, SendError, age,
+    enquire::{self, Standing},
+    status::UETR_ADVICE,
+};
 use crate::{Action, FileError, Item, Original, offers::Key};
 
 /// The member's open offers by their payers and ids. They are listed once, if any row needs them.
@@ -57,6 +63,27 @@ async fn resolve(
                 reason,
             })
         }
+        Action::Notice { kind, payment_id, to, reason, ref original } => {
+            let (member, is_recall) = (run.client.identity().member, kind == NoticeKind::Recall);
+            let search = enquire::standing(
+                run.client,
+                payment_id,
+                if is_recall { Some(member) } else { to },
+                original,
+            );
+            let Standing { payer, payee, .. } = run.common.read(Box::pin(search)).await?;
+            let unnamed = "the ledger does not tell the payer who was paid: name that bank, as OrgnlTxRef/CdtrAgt or as `payee`";
+            let to = if is_recall {
+                payee.or(to).ok_or_else(|| Error::Invalid(unnamed.into()))?
+            } else {
+                payer
+            };
+            if to == member {
+                return Err(Error::Invalid("it would go to this member itself".into()));
+            }
+            Operation::from(Notice { to, payer, payment_id, kind, reason }).with_id(id)
+        }
+        Action::Enquiry { .. } => unreachable!("nothing is sent for it"),
         Action::Return { payer, of, amount, currency, ref original } => {
             let search = find_payment(run.client, of.payment_id, payer, currency, original);
             let mut received = run.common.read(Box::pin(search)).await;
@@ -168,14 +195,14 @@ async fn find_offer(
 }
 
 impl Original {
-    fn check_amount(&self, amount: Amount, currency: Currency) -> Result<(), Error> {
+    pub(super) fn check_amount(&self, amount: Amount, currency: Currency) -> Result<(), Error> {
         let text = |(amount, currency): (Amount, Currency)| {
             format!("{} {currency}", currency.format_amount(amount.0))
         };
         compare("amount", self.money.map(text).as_deref(), &text((amount, currency)))
     }
 
-    fn check_reference(&self, reference: Option<&str>) -> Result<(), Error> {
+    pub(super) fn check_reference(&self, reference: Option<&str>) -> Result<(), Error> {
         compare("EndToEndId", self.reference.as_deref(), reference.unwrap_or_default())
     }
 }

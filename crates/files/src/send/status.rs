@@ -15,6 +15,8 @@ pub enum Status {
     Settled(Place),
     /// It is an offer that awaits its payee.
     Offered(Place),
+    /// It is a recall or a refusal, and the other bank has it in its feed.
+    Notified(Place),
     /// The ledger refused it, or it is an offer that has lapsed.
     Refused(Place, Refusal),
     /// It is an offer that its payee rejected.
@@ -96,6 +98,7 @@ impl Status {
             (Outcome::Refused(why), _) => Self::Refused(place, why),
             (_, Action::Pay { lifetime_ms: Some(_), .. }) => Self::Offered(place),
             (_, Action::Answer { rejection: Some(reason), .. }) => Self::Rejected(place, *reason),
+            (_, Action::Notice { .. }) => Self::Notified(place),
             _ => Self::Settled(place),
         }
     }
@@ -120,6 +123,7 @@ impl Status {
         match self {
             Self::Settled(_) => "settled",
             Self::Offered(_) => "offered",
+            Self::Notified(_) => "notified",
             Self::Refused(..) => "refused",
             Self::Rejected(..) => "rejected",
             Self::Withheld(..) => "conflict",
@@ -132,6 +136,7 @@ impl Status {
         match *self {
             Self::Settled(place)
             | Self::Offered(place)
+            | Self::Notified(place)
             | Self::Refused(place, _)
             | Self::Rejected(place, _) => Some(place),
             Self::Withheld(_, place) => place,
@@ -142,7 +147,7 @@ impl Status {
     /// If something went wrong: its ISO 20022 reason code, and a sentence for people.
     pub fn reason(&self) -> Option<(String, String)> {
         Some(match self {
-            Self::Settled(_) | Self::Offered(_) => return None,
+            Self::Settled(_) | Self::Offered(_) | Self::Notified(_) => return None,
             Self::Unknown(error @ Error::Unknown(delay))
                 if delay.obstacle == Obstacle::StrayAnswer =>
             {

@@ -2,7 +2,7 @@
 
 use std::io::{Error, Result, Write};
 
-use kestrel_types::{AccountId, Amount, Currency, Details, MemberId, ReturnOf};
+use kestrel_types::{AccountId, Amount, Currency, Details, MemberId, Reason, ReturnOf};
 use serde_json::{Value, json};
 
 use super::{
@@ -98,6 +98,35 @@ impl<'a> Draft<'a> {
             "Rsn": self.overrule(&["RtrRsnInf", "Rsn"], code),
             "AddtlInf": self.take(&["RtrRsnInf", "AddtlInf"]),
         })
+    }
+
+    /// Likewise of a notice, which may have none. A scheme may write the same code as a proprietary one.
+    pub(super) fn notice_reason(&mut self, information: &str, reason: Option<Reason>) -> Value {
+        let (stated, code) = (self.take(&[information, "Rsn"]), reason.map(|it| it.to_string()));
+        let is_true = match &code {
+            Some(code) => stated == json!({ "Cd": code }) || stated == json!({ "Prtry": code }),
+            None => stated.get("Cd").is_none(),
+        };
+        self.note_loss(!is_true && !stated.is_null());
+        let all = json!({
+            "Orgtr": self.take(&[information, "Orgtr"]),
+            "Rsn": if is_true { stated } else { code.map(|it| json!({ "Cd": it })).into() },
+            "AddtlInf": self.take(&[information, "AddtlInf"]),
+        });
+        let is_empty = all.as_object().is_some_and(|it| it.values().all(Value::is_null));
+        if is_empty { Value::Null } else { all }
+    }
+
+    /// The `stated` agent if the reader's directory shows it to be `member`, and else that member by its id.
+    pub(super) fn agent_of(
+        &mut self,
+        stated: Value,
+        member: MemberId,
+        directory: &Directory,
+    ) -> Value {
+        let mut stated = self.fit("Agent", stated);
+        self.note_loss(stated.take_if(|it| member_named(it, directory) != Some(member)).is_some());
+        stated.unwrap_or_else(|| agent(member))
     }
 
     /// Moves each element that has no place yet to the one of its name, if that is free.

@@ -3,10 +3,12 @@
 use std::{io, sync::Arc};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_client::{Client, Error, FeedEntry, FeedEvent, FeedPage, Freshness, PaymentSearch};
-use kestrel_types::{self as types, EventKind, Operation, Place, Timestamp};
+use kestrel_client::{
+    Client, Error, FeedEntry, FeedEvent, FeedNotice, FeedPage, Freshness, PaymentSearch,
+};
+use kestrel_types::{self as types, DayClose, EventKind, Operation, Place, Timestamp};
 
-use super::{Incoming, incoming::Currencies, json, outcome::Outcome, xml::Layout};
+use super::{Incoming, incoming::Currencies, json, notice, outcome::Outcome, xml::Layout};
 use crate::{
     Directory, KnownOffers, Status,
     offers::{Key, Labels, Offer},
@@ -30,6 +32,8 @@ pub struct Message(pub(super) Content);
 pub(super) enum Content {
     Payment(Incoming),
     Outcome(Outcome),
+    Notice(FeedNotice),
+    Close(DayClose),
 }
 
 impl Inbox {
@@ -51,6 +55,8 @@ impl Inbox {
         outcomes.extend(self.ends(&page.events).await?);
         let all = payments.into_iter().map(Content::Payment);
         let all = all.chain(outcomes.into_iter().map(Content::Outcome));
+        let all = all.chain(page.notices.iter().cloned().map(Content::Notice));
+        let all = all.chain(page.closes.iter().cloned().map(Content::Close));
         let mut all = Vec::from_iter(all.map(Message));
         all.sort_by_key(Message::place);
         Ok(all)
@@ -189,7 +195,18 @@ impl Message {
         match &self.0 {
             Content::Payment(it) => it.place,
             Content::Outcome(it) => it.place,
+            Content::Notice(it) => it.place,
+            // It follows all else of its block.
+            Content::Close(it) => Place { height: it.height, index: u32::MAX },
         }
+    }
+
+    /// The first place after its own.
+    pub fn next_place(&self) -> Place {
+        let Place { height, index } = self.place();
+        index
+            .checked_add(1)
+            .map_or(Place { height: height.next(), index: 0 }, |index| Place { height, index })
     }
 
     /// The date of its block.
@@ -197,6 +214,8 @@ impl Message {
         match &self.0 {
             Content::Payment(it) => it.time,
             Content::Outcome(it) => it.time,
+            Content::Notice(it) => it.time,
+            Content::Close(it) => it.time,
         }
     }
 
@@ -205,16 +224,23 @@ impl Message {
         match &self.0 {
             Content::Payment(it) => ["incoming", it.code()],
             Content::Outcome(it) => [if it.is_incoming { "incoming" } else { "outgoing" }, it.code],
+            Content::Notice(it) => [
+                if it.notice.payer == it.from { "incoming" } else { "outgoing" },
+                it.notice.kind.code(),
+            ],
+            Content::Close(_) => ["day", "closed"],
         }
     }
 
     /// Adds its ISO 20022 message to `out`, as one line with no line break. It fails, and adds nothing, if ISO 20022
-    /// cannot express its amount.
+    /// cannot express it.
     pub fn write_iso(&self, out: &mut Vec<u8>, directory: &Directory) -> io::Result<()> {
         let mut text = Vec::with_capacity(2048);
         match &self.0 {
             Content::Payment(it) => it.write_as((&mut text, Layout::Compact), directory),
             Content::Outcome(it) => it.write((&mut text, Layout::Compact)),
+            Content::Notice(it) => notice::write(it, (&mut text, Layout::Compact), directory),
+            Content::Close(_) => Err(io::Error::other("ISO 20022 has no message for it here")),
         }?;
         let mut start = 0;
         let text = text.trim_ascii_end();

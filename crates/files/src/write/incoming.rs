@@ -255,7 +255,7 @@ pub(super) fn message_name(place: Place, part: impl Display, time: Timestamp) ->
 }
 
 /// The `TxId` and the UETR. An answer or a return that repeats them must lead to the payment `id`, and to no other.
-fn name(
+pub(super) fn name(
     draft: &mut Draft<'_>,
     [transaction, unique]: [&[&str]; 2],
     id: Option<PaymentId>,

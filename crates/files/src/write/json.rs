@@ -1,9 +1,10 @@
 //! Statuses and messages as plain JSON. Ids and amounts are strings, which no language rounds.
 
+use kestrel_client::FeedNotice;
 use kestrel_types::{Currency, MemberId, PaymentId, ReturnOf, Transfer};
 use serde_json::{Map, Value, json};
 
-use super::{Incoming, Message, inbox::Content, report::place, xml::time};
+use super::{Incoming, Message, inbox::Content, notice, report::place, xml::time};
 use crate::{Directory, Status};
 
 /// The members of an object, of which those that are null are left out.
@@ -50,6 +51,28 @@ impl Fields {
         self.text("reason", returns.map(|it| it.reason));
     }
 
+    fn notice(&mut self, told: &FeedNotice, directory: &Directory) {
+        self.text("id", Some(told.id));
+        self.text("payment", Some(told.notice.payment_id));
+        self.text("payer", Some(told.notice.payer));
+        self.text("payee", told.notice.payee(told.from));
+        self.text("reason", told.notice.reason);
+        let Ok(transaction) = notice::transaction(told, directory) else {
+            return self.set("details_hex", told.details.as_ref().map(|it| hex::encode(&**it)));
+        };
+        self.transaction(transaction);
+    }
+
+    fn transaction(&mut self, transaction: Value) {
+        let reasons =
+            ["RtrRsnInf", "CxlRsnInf", "CxlStsRsnInf"].map(|it| &transaction[it]["AddtlInf"]);
+        let text = String::from_iter(
+            [&transaction["RmtInf"]["Ustrd"]].into_iter().chain(reasons).flat_map(texts),
+        );
+        self.set("text", Some(text).filter(|it| !it.is_empty()));
+        self.set("transaction", transaction);
+    }
+
     /// The parties come from the message that ISO 20022 would have, so the same falsehoods are left out of both.
     fn details(&mut self, payment: &Incoming, directory: &Directory) {
         let Ok(transaction) = payment.transaction(directory) else {
@@ -59,10 +82,7 @@ impl Fields {
             self.set("debtor", party(&transaction, ["Dbtr", "DbtrAcct", "DbtrAgt"]));
             self.set("creditor", party(&transaction, ["Cdtr", "CdtrAcct", "CdtrAgt"]));
         }
-        let lines = [&transaction["RmtInf"]["Ustrd"], &transaction["RtrRsnInf"]["AddtlInf"]];
-        let text = String::from_iter(lines.into_iter().flat_map(texts));
-        self.set("text", Some(text).filter(|it| !it.is_empty()));
-        self.set("transaction", transaction);
+        self.transaction(transaction);
     }
 }
 
@@ -79,7 +99,7 @@ pub fn json_status(id: PaymentId, status: &Status) -> Value {
 pub(super) fn message(message: &Message, directory: &Directory) -> Value {
     let mut fields = Fields::default();
     fields.set("type", message.kind().join("."));
-    fields.set("place", place(message.place()));
+    fields.set("place", (!matches!(message.0, Content::Close(_))).then(|| place(message.place())));
     fields.set("time", time(message.time()).ok().map(|it| format!("{it:.3}")));
     match &message.0 {
         Content::Payment(it) => {
@@ -101,6 +121,11 @@ pub(super) fn message(message: &Message, directory: &Directory) -> Value {
             );
             fields.set("transaction_id", it.labels.names.transaction.as_deref());
             fields.reason(&it.status);
+        }
+        Content::Notice(it) => fields.notice(it, directory),
+        Content::Close(it) => {
+            fields.text("date", Some(it.date));
+            fields.text("number", Some(it.number));
         }
     }
     fields.0.into()

@@ -4,6 +4,7 @@ mod draft;
 mod inbox;
 mod incoming;
 mod json;
+mod notice;
 mod outcome;
 mod report;
 mod schema;

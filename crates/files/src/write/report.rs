@@ -66,6 +66,7 @@ fn iso_status(status: &Status) -> &'static str {
     match status {
         // An answer is reported by how its offer has ended.
         Status::Settled(_) | Status::Refused(_, Refusal::OfferAccepted) => "ACSC",
+        Status::Notified(_) => "RCVD",
         Status::Offered(_) | Status::Withheld(..) | Status::Unknown(_) => "PDNG",
         Status::Refused(..) | Status::Rejected(..) => "RJCT",
     }

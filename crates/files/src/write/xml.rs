@@ -41,11 +41,27 @@ impl<W: Write> Xml<W> {
 
     /// Likewise, with this `id` and with further elements in its `header`.
     pub(super) fn message_with(
-        (out, layout): (W, Layout),
-        [name, element]: [&str; 2],
+        out: (W, Layout),
+        names: [&str; 2],
         id: &str,
         created: Timestamp,
         header: &Value,
+        body: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        Self::document(out, names, |xml| {
+            xml.within(&["GrpHdr"], |xml| {
+                xml.text(&["MsgId"], id)?;
+                xml.text(&["CreDtTm"], &format!("{created:.3}"))?;
+                xml.elements(header)
+            })?;
+            body(xml)
+        })
+    }
+
+    /// Writes a whole message, which is all `body`.
+    pub(super) fn document(
+        (out, layout): (W, Layout),
+        [name, element]: [&str; 2],
         body: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
         let mut xml = Self(match layout {
@@ -57,14 +73,7 @@ impl<W: Write> Xml<W> {
         xml.0.write_event(Event::Start(
             BytesStart::new("Document").with_attributes([("xmlns", &*namespace)]),
         ))?;
-        xml.within(&[element], |xml| {
-            xml.within(&["GrpHdr"], |xml| {
-                xml.text(&["MsgId"], id)?;
-                xml.text(&["CreDtTm"], &format!("{created:.3}"))?;
-                xml.elements(header)
-            })?;
-            body(xml)
-        })?;
+        xml.within(&[element], body)?;
         xml.0.write_event(Event::End(BytesEnd::new("Document")))?;
         xml.0.get_mut().write_all(b"\n")?;
         xml.0.get_mut().flush()
