@@ -45,7 +45,9 @@ def test_the_command_line_pays_with_it(home: Path, tokens: Path) -> None:
 
     new_key(home, 1, 4)
     (home / "other.key").write_text((home / "hsm-2.key").read_text().replace("kestrel-1-2", "kestrel-1-4"))
-    assert "not the one that was registered" in kestrel(home, "offer accept 0b0e7f4c2c5e4f0a9a553d1f6f1c2a10 --payer 2 --key other.key", code=1)
+    assert "not the one that was registered" in kestrel(
+        home, "offer accept 0b0e7f4c2c5e4f0a9a553d1f6f1c2a10 --payer 2 --key other.key", code=1
+    )
     (home / "pin").chmod(0o644)
     assert "chmod" in kestrel(home, "transfer --from 101 --to 201 --amount 8 --key hsm-2.key", code=1)
     shutil.rmtree(tokens)
@@ -70,7 +72,9 @@ def test_an_approver_signs_with_it(home: Path, tokens: Path, monkeypatch: pytest
     assert "KESTREL_PIN_FILE" in kestrel(home, "order approve order.json --key hsm-50.key", code=1)
 
 
-def test_a_connector_reads_without_its_token_and_pays_once_that_is_back(home: Path, tokens: Path, payee: Connector) -> None:
+def test_a_connector_reads_without_its_token_and_pays_once_that_is_back(
+    home: Path, tokens: Path, payee: Connector
+) -> None:
     register(home)
     with connector(home, 1, "--key", "hsm-2.key") as payer, ThreadPoolExecutor(16) as pool:
         assert set(pool.map(lambda _: payer.send(payment("transfer")).status, range(200))) == {"settled"}

@@ -27,7 +27,7 @@ DOCUMENTS = [
     ROOT / "docs/offers.md",
     ROOT / "docs/clearing.md",
 ]
-DOCUMENTS += [ROOT / "docs/notices.md"]
+DOCUMENTS += [ROOT / "docs/notices.md", ROOT / "docs/first-payment.md"]
 DOCUMENTS += [ROOT / "docs/returns.md", ROOT / "docs/files.md", ROOT / "docs/files-parties.md"]
 BLOCK = re.compile(r"^(<!-- not run.*\n)?```(\w+)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_AN_EXAMPLE = re.compile(r"(--|kestrel) dev\b|pip install|cargo (test|build)|kestrel-lab|\.ci/")
@@ -36,9 +36,11 @@ VARYING = re.compile(
     r"|--client \d{10,} --seq \d+"
 )
 DOCUMENTED_ADDRESS = "127.0.0.1:7401"
+CONNECTORS = "127.0.0.1:7380", "127.0.0.1:7381"
 MARK = "--- next example ---"
 # The documents run cargo in the repository; here the working directory is the cluster's.
 PRELUDE = f"""set -eu
+trap 'kill $(jobs -p) 2> /dev/null || true' EXIT
 cargo() {{ command cargo "$1" --manifest-path {shlex.quote(str(ROOT / "Cargo.toml"))} "${{@:2}}"; }}
 """
 
@@ -81,6 +83,10 @@ def test_the_examples_do_what_the_document_says(document: Path, tmp_path: Path) 
     with dev(tmp_path, replicas=7) as cluster:
         script = PRELUDE + "".join(f"{command}\necho '{MARK}'\n" for command, _ in examples)
         script = script.replace(DOCUMENTED_ADDRESS, cluster.profile.replicas[0].address)
+        # Other loopback addresses, at a port that only this cluster has.
+        port = cluster.profile.replicas[0].address.rpartition(":")[2]
+        for nth, address in enumerate(CONNECTORS):
+            script = script.replace(address, f"127.0.0.{nth + 2}:{port}")
         shell = subprocess.run(
             ["bash", "-c", script], cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True
         )
