@@ -1,4 +1,4 @@
-"""Real connectors for the tests, and the messages that a hub sends them. Each ISO message that comes back is validated."""
+"""Real connectors for the tests, and the messages that a hub sends them. Whatever comes back is validated."""
 
 import json
 import os

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from decimal import Decimal
+from functools import partial
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -146,11 +147,14 @@ def test_a_day_between_two_banks(tmp_path: Path) -> None:
             faults: list[Connector | JavaBank | int] = [iso.connector, second, cluster.pids[0], java, iso.connector]
             faults += [cluster.pids[1], second, java, cluster.pids[2], iso.connector]
             sent = [pool.submit(iso.send, closed)]
+
+            def has_got_on(booked: int) -> bool:
+                return sum(not it.done() for it in sent) <= 4 and len(java.books()) >= booked
+
             for nth, fault in enumerate(faults):
                 # Each fault comes while payments are under way, and after both banks have got further.
                 sent += [pool.submit(iso.send, it) for it in messages[nth :: len(faults)]]
-                eventually(lambda least=len(sent) - 4: sum(it.done() for it in sent) >= least)  # type: ignore[misc]
-                eventually(lambda least=6 * nth: len(java.books()) >= least)  # type: ignore[misc]
+                eventually(partial(has_got_on, 6 * nth))
                 if isinstance(fault, int):
                     os.kill(fault, signal.SIGKILL)
                 else:
