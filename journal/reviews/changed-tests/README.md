@@ -41,6 +41,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The id of a row that names its payee by IBAN](ids-of-files.md). `the_ids_that_are_made_never_change` expects the payee's IBAN in one of its four names, where it expected the account. It is as strict.
 - [Tests changed for ids past retention](ids-past-retention.md).
 - [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
+- [Tests that changed with the lanes and the framer](lanes.md).
 - [The last changes to tests for release 0.3.0](last-changes-of-release-0-3.md). A second reader found all as strict as before, but for one more excused seed and one reopened bug. An excuse in the logbook's stories was too wide, and is now pinned to its two seeds.
 - [The oracles of time, and of upgrades](late-holds.md).
 - [Tests that the lean benchmark changed](lean-benchmark.md).
