@@ -323,7 +323,7 @@ class Storm(Faults):
 
     def cut_file(self, replica, files=None):
         """Cuts it cleanly, at the end of a frame."""
-        if files := list(self.cluster.data(replica).glob("*")) if files is None else files:
+        if files := self.cluster.files(replica) if files is None else files:
             path = self.random.choice(sorted(files))
             ends = frame_ends(path.read_bytes())
             with open(path, "r+b") as file:
@@ -331,7 +331,7 @@ class Storm(Faults):
             return f"{path.name} cut from {ends[-1]} to {end}"
 
     def lose_file(self, replica):
-        if files := sorted(self.cluster.data(replica).glob("*")):
+        if files := self.cluster.files(replica):
             kind = self.random.choice(files).name[:3]
             lost = [path for path in files if path.name.startswith(kind)]
             lost = self.random.choice([lost, [self.random.choice(lost)], lost[-1:]])
@@ -342,9 +342,9 @@ class Storm(Faults):
         kind, data = self.random.choice(["log-*", "snapshot-*", "history-*"]), self.cluster.data(replica)
         data.mkdir(exist_ok=True)
         for path in data.glob(kind):
-            path.unlink()
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
         for path in (self.cluster.home(replica) / "old").glob(kind):
-            shutil.copy(path, data)
+            shutil.copytree(path, data / path.name) if path.is_dir() else shutil.copy(path, data)
         return f"old {kind}"
 
     def move(self):
