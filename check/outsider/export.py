@@ -66,9 +66,9 @@ def judge(history: History, findings: Findings, founded: int, rows: list[Row]) -
             ends.add((*key[:2], row["kind"], int(row["amount"])))
         elif row["kind"] != "close":
             entry = history.entry(*key[:2])
-            refusal = pb.Refusal.Name(entry.refusal).removeprefix("REFUSAL_").lower() if entry.refusal else None
-            shown = (row.get("refusal"), row.get("payment_id", ""), bytes.fromhex(row.get("details", "")))
-            true = (refusal, entry.request.payment_id, entry.request.details)
+            refusal = getattr(pb, "REFUSAL_" + row["refusal"].upper()) if "refusal" in row else 0
+            shown = (refusal, row.get("payment_id", ""), bytes.fromhex(row.get("details", "")))
+            true = (entry.refusal, entry.request.payment_id, entry.request.details)
             findings.hold(rule + "shows each request as the log has it", shown == true, row, entry)
     lines = ((account, *it[:3], *it[4:6]) for account, own in history.statements.items() for it in own)
     due = {it for it in lines if founded < it[1] <= last}
