@@ -1,13 +1,15 @@
 //! One snapshot on its way from peers to the disk.
 //!
 //! Each chunk is checked and written as it comes, and only its hash stays in memory. So the replica keeps its
-//! old state until the new one is proven and durable, and never holds both.
+//! old state until the new one is proven and durable, and never holds both. One thread checks less than half of
+//! what a link of 1 Gbit/s brings, so the chunks that have come together are shared among several.
 //!
 //! A crash leaves a draft. If the next life is offered the same snapshot, it checks the draft's chunks again
 //! and asks only for the rest.
 
-use std::{io, time::Duration};
+use std::{io, mem, thread, time::Duration};
 
+use bytes::Bytes;
 use kestrel_ledger::Manifest;
 use kestrel_store::{
     Disk,
@@ -31,6 +33,8 @@ pub(super) struct Download<D: Disk> {
     manifest: Manifest,
     /// That of each chunk that has come.
     hashes: Vec<Digest>,
+    /// The chunks that have come and are not checked yet, with their senders.
+    unchecked: Vec<(ReplicaId, u32, Bytes)>,
     sync_bytes: usize,
 }
 
@@ -49,6 +53,7 @@ impl<D: Disk> Download<D> {
             draft: Draft::resume(disk, FETCHING, summary)?,
             seal: None,
             hashes: vec![Digest::default(); manifest.chunks()],
+            unchecked: Vec::new(),
             manifest,
             sync_bytes,
         })
@@ -58,18 +63,39 @@ impl<D: Disk> Download<D> {
         self.finality.header.height
     }
 
-    /// Whether it has a use for this chunk now.
-    pub(super) fn wants(&self, index: u32) -> bool {
-        self.sources.lacks(index) && !self.draft.is_recovering()
+    /// Keeps a chunk for the next [`check`](Self::check), if it has a use for that now.
+    pub(super) fn offer(&mut self, from: ReplicaId, index: u32, bytes: Bytes) {
+        if self.sources.lacks(index) && !self.draft.is_recovering() {
+            self.unchecked.push((from, index, bytes));
+        }
     }
 
-    /// Takes a chunk that it wants, and says whether that matches the manifest.
-    pub(super) fn add(&mut self, index: u32, bytes: &[u8]) -> io::Result<bool> {
-        let Some(hash) = self.manifest.check_chunk(index as usize, bytes) else { return Ok(false) };
-        self.draft.add(index, bytes, self.sync_bytes)?;
-        self.hashes[index as usize] = hash;
-        self.sources.received(index, bytes.len());
-        Ok(true)
+    /// Writes the offered chunks that match the manifest. Returns each one's sender, and whether it did.
+    pub(super) fn check(&mut self, threads: usize) -> io::Result<Vec<(ReplicaId, bool)>> {
+        let (chunks, manifest) = (mem::take(&mut self.unchecked), &self.manifest);
+        let check = |share: &[(ReplicaId, u32, Bytes)]| {
+            let hash =
+                |(_, index, bytes): &(_, u32, Bytes)| manifest.check_chunk(*index as usize, bytes);
+            Vec::from_iter(share.iter().map(hash))
+        };
+        let hashes = thread::scope(|scope| {
+            let mut shares = chunks.chunks(chunks.len().div_ceil(threads.max(1)).max(1));
+            let own = shares.next().unwrap_or_default();
+            let helpers = Vec::from_iter(shares.map(|share| scope.spawn(move || check(share))));
+            let theirs =
+                helpers.into_iter().flat_map(|it| it.join().expect("a check does not panic"));
+            Vec::from_iter(check(own).into_iter().chain(theirs))
+        });
+        let mut verdicts = Vec::new();
+        for ((from, index, bytes), hash) in chunks.into_iter().zip(hashes) {
+            if let Some(hash) = hash.filter(|_| self.sources.lacks(index)) {
+                self.draft.add(index, &bytes, self.sync_bytes)?;
+                self.hashes[index as usize] = hash;
+                self.sources.received(index, bytes.len());
+            }
+            verdicts.push((from, hash.is_some()));
+        }
+        Ok(verdicts)
     }
 
     /// Takes in a few of the chunks that an earlier life left.

@@ -112,11 +112,8 @@ impl<D: Disk> Fetch<D> {
             _ if self.shunned.contains(&peer) => {}
             Reply::Offer(offer) => self.hear_offer(peer, *offer, disk)?,
             Reply::Chunk { height, index, bytes } => {
-                let download = self.download_from(peer, &[height]).filter(|it| it.wants(index));
-                match download.map(|it| it.add(index, &bytes)).transpose()? {
-                    Some(true) => self.note_progress(),
-                    Some(false) => self.shun(peer),
-                    None => {}
+                if let Some(download) = self.download_from(peer, &[height]) {
+                    download.offer(peer, index, bytes);
                 }
             }
             Reply::Gone { height } => {
@@ -124,6 +121,15 @@ impl<D: Disk> Fetch<D> {
                     download.sources.remove(peer);
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Checks and writes the chunks that it has heard, on at most so many threads.
+    pub(super) fn check_chunks(&mut self, threads: usize) -> io::Result<()> {
+        let Some(download) = &mut self.download else { return Ok(()) };
+        for (peer, is_sound) in download.check(threads)? {
+            if is_sound { self.note_progress() } else { self.shun(peer) }
         }
         Ok(())
     }
@@ -174,7 +180,7 @@ impl<D: Disk> Fetch<D> {
     }
 
     /// Fills the sources' windows.
-    pub(super) fn ask_for_chunks(&mut self, peers: &[Route], out: &mut dyn FnMut(Work)) {
+    fn ask_for_chunks(&mut self, peers: &[Route], out: &mut dyn FnMut(Work)) {
         let download = self.download.as_mut().filter(|it| !it.draft.is_recovering());
         let Some(Download { finality, sources, .. }) = download else { return };
         let height = finality.header.height;

@@ -233,8 +233,6 @@ impl<D: Disk> SnapshotWorker<D> {
             }
             (Ok(Message::Reply(reply)), Some(fetch)) => {
                 fetch.hear(route.to.replica, reply, self.store.disk())?;
-                // Peers can be sending more while the chunks that queued up are verified.
-                fetch.ask_for_chunks(&self.peers, out);
             }
             _ => {}
         }
@@ -293,6 +291,8 @@ impl<D: Disk> SnapshotWorker<D> {
 
     fn drive_fetch(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
         let Some(fetch) = &mut self.fetch else { return Ok(()) };
+        let [loading, _] = self.ledger;
+        fetch.check_chunks(loading.threads)?;
         if fetch.advance(&self.peers, out)? {
             self.fetched = self.fetch.take().and_then(Fetch::finish);
             out(match self.fetched {
