@@ -65,4 +65,4 @@ In virtual time, one member with no limits sent 40,000 payments of 2 KiB a secon
 | No details, but a flood of long references on unconfigured links of 600 Mbit/s | 137 to 446 ms |
 
 The first guess was that details were counted too lightly, and the second that their batches were too large. Both were wrong. A gateway paces what it forwards only if its link's rate is known, and references show the same on a thinner link.
-Details only make it cheap to reach: no flood before them could fill 1 Gbit/s. That is why they count against `transfers_per_second` too. The burst of that limit still allows such a flood for some seconds, so the case stays as an expected failure.
+Details only make it cheap to reach: no flood before them could fill 1 Gbit/s. That is why they count against `transfers_per_second` too. The burst of that limit still allows such a flood for some seconds, so a gateway [now paces itself](one-machine-fails.md#one-member-fails) on such a link too.

@@ -23,6 +23,9 @@ const SLACK_LAGS: u32 = 3;
 const BEHIND_MAX: Duration = Duration::from_millis(500);
 /// It is used again, as is one that was out of touch, once it is within this.
 const CAUGHT_UP: Duration = Duration::from_millis(150);
+/// A worker that has made no progress for this long has hung. Members lose about as much by a change of their
+/// gateway or of the leader, so waiting longer could only cost more.
+const HUNG_AFTER: Duration = Duration::from_millis(200);
 /// Nor should a replica be used that has known no leader for longer than an election explains.
 const LEADERLESS_MAX: Duration = Duration::from_secs(1);
 /// The longest that an election waits for a peer's recovery round.
@@ -33,6 +36,8 @@ pub(crate) struct Health {
     /// How long execution, the disk or this thread have been keeping work waiting.
     lag: Average,
     slow_until: Duration,
+    is_hung: bool,
+    backlogged_since: Option<Duration>,
     pub(crate) exits: Exits,
     /// What its own gateway sees of the leader.
     pub(crate) wait: Wait,
@@ -93,10 +98,28 @@ impl Health {
         let mut lags = Vec::from_iter(cx.peers.live(now).map(|(_, heartbeat)| heartbeat.lag));
         lags.sort_unstable();
         let (own, median) = (self.lag(), lags.get(lags.len() / 2));
-        if own > SLOW_LAG && median.is_some_and(|median| own / 4 > *median) {
+        self.is_hung =
+            self.is_stuck(certified, log, cx) && median.is_some_and(|it| *it <= SLOW_LAG);
+        if self.is_hung || own > SLOW_LAG && median.is_some_and(|median| own / 4 > *median) {
             self.avoid_leading(now);
         }
         self.slack = median.map_or(Duration::ZERO, |median| own.min(*median)) * SLACK_LAGS;
+    }
+
+    /// Whether its own workers keep it from answering members, or from cutting blocks.
+    fn is_stuck(&mut self, certified: Height, log: &Log, cx: &Context<'_>) -> bool {
+        let (now, chain) = (cx.now, log.chain());
+        let has_lasted = |since: Option<Duration>| since.is_some_and(|it| now - it >= HUNG_AFTER);
+        let is_backlogged = log.is_backlogged(cx.tuning);
+        self.backlogged_since =
+            (is_backlogged && !log.is_sitting_out).then(|| self.backlogged_since.unwrap_or(now));
+        let executing_since =
+            chain.executing_since().map(|it| it.max(chain.execution().finished_at()));
+        let is_left_behind =
+            certified > chain.executed() && (is_backlogged || has_lasted(executing_since));
+        // The others' votes make up for a slow log, but feeds and reads wait for this replica's history.
+        let is_disk_stuck = log.writer.lag(now) >= HUNG_AFTER && has_lasted(log.unarchived_since());
+        is_left_behind || is_disk_stuck || has_lasted(self.backlogged_since)
     }
 
     /// Has it count as slow until after the next heartbeat.
@@ -111,6 +134,11 @@ impl Health {
     /// Whether it has lately been much slower than the others, or its clock has gained, and so should not lead.
     pub(crate) fn is_slow(&self, now: Duration) -> bool {
         now < self.slow_until
+    }
+
+    /// Whether its own executor or disk has stopped, while most of its peers are prompt.
+    pub(crate) fn is_hung(&self) -> bool {
+        self.is_hung
     }
 
     pub(crate) fn slack(&self) -> Duration {

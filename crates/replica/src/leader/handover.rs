@@ -100,6 +100,7 @@ impl Handover {
             return Verdict::Stay;
         };
         let confirm_for = match health.is_slow(now) {
+            true if health.is_hung() => Duration::ZERO,
             true => CONFIRM_FOR_SLOW,
             false if now < self.restart_until => CONFIRM_FOR_RESTART,
             false => CONFIRM_FOR.max(self.payback_time(map, to, cx)),

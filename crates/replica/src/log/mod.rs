@@ -49,8 +49,8 @@ pub(crate) struct Log {
     genesis: Option<BlockId>,
     pub(crate) writer: Writer,
     pub(crate) announcement: Announcement,
-    /// The final blocks that the archive has yet to take, with their sizes.
-    unarchived: VecDeque<(Height, usize)>,
+    /// The final blocks that the archive has yet to take, with their sizes and since when they are final.
+    unarchived: VecDeque<(Height, usize, Duration)>,
     unarchived_bytes: usize,
     /// Set while the replica saves the last space on its disk: see [`Storage::sits_out`](crate::Storage).
     pub(crate) is_sitting_out: bool,
@@ -295,7 +295,7 @@ impl Log {
         }
         while self.chain.final_height() < certified.height {
             let executed = self.chain.pop_final(cx.now);
-            self.unarchived.push_back((executed.header.height, executed.block.bytes.len()));
+            self.unarchived.push_back((executed.header.height, executed.block.bytes.len(), cx.now));
             self.unarchived_bytes += executed.block.bytes.len();
             let own = (executed.block.id == certified).then(|| certificate.clone());
             blocks.push(FinalBlock { executed, certificate: own });
@@ -313,7 +313,7 @@ impl Log {
     }
 
     pub(crate) fn on_archived(&mut self, height: Height) {
-        while let Some((_, bytes)) = self.unarchived.pop_front_if(|(at, _)| *at <= height) {
+        while let Some((_, bytes, _)) = self.unarchived.pop_front_if(|(at, ..)| *at <= height) {
             self.unarchived_bytes -= bytes;
         }
     }
@@ -321,6 +321,11 @@ impl Log {
     /// The size of the final blocks that the archive has yet to take.
     pub(crate) fn unarchived_bytes(&self) -> usize {
         self.unarchived_bytes
+    }
+
+    /// Since when the oldest of those has been final.
+    pub(crate) fn unarchived_since(&self) -> Option<Duration> {
+        self.unarchived.front().map(|(.., final_at)| *final_at)
     }
 
     /// Runs at every heartbeat, with whether the cluster is known to keep up with its members.

@@ -116,6 +116,7 @@ impl Replica {
             && peers.trusted(now) + 1 >= peers.voters().quorum()
             && self.recency.current_at().is_some()
             && !self.health.is_leaderless(now)
+            && !self.health.is_hung()
             && !self.health.is_behind(self.log.chain().final_height())
             && !self.gateway.is_stalled(now)
     }

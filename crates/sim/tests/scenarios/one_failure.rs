@@ -23,22 +23,60 @@ fn at_the_daily_peak() -> Cluster {
     cluster
 }
 
-#[test]
-fn nobody_waits_600_ms_at_the_daily_peak_whichever_machine_dies_or_falls_silent() {
-    let faults = Vec::from_iter((0..7).flat_map(|site| [(site, true), (site, false)]));
-    faults.into_par_iter().for_each(|(site, is_killed)| {
+/// Strikes each of these sites in a run of its own, which lasts for `time` more. Nobody may wait over 600 ms, and the
+/// site must have sent its members' feeds elsewhere if it `stops_serving`.
+fn bear(sites: &[usize], time: Duration, stops_serving: bool, fault: fn(&mut Cluster, usize)) {
+    sites.par_iter().for_each(|&site| {
         let mut cluster = at_the_daily_peak();
-        if is_killed {
-            cluster.kill(site)
-        } else {
-            cluster.pause(site, 10_000 * MS)
-        }
-        cluster.run(1000 * MS, |it| it.offer(DAILY_RATE));
+        fault(&mut cluster, site);
+        cluster.run(300 * MS, |it| it.offer(DAILY_RATE));
+        assert!(!stops_serving || !cluster.status(site).serving, "site {site} still serves");
+        cluster.run(time - 300 * MS, |it| it.offer(DAILY_RATE));
         cluster.run(1000 * MS, |_| {});
         let longest = cluster.payments.iter().map(|it| it.latency.unwrap_or(Duration::MAX)).max();
-        println!("site {site}, killed: {is_killed}, {longest:?}");
+        print!("site {site}: ");
         assert_within(longest.unwrap(), 0..=600);
     });
+}
+
+const ALL: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
+/// The leader, and the farthest gateway.
+const EXTREMES: [usize; 2] = [3, 6];
+const LONG: Duration = Duration::from_secs(10);
+
+#[test]
+fn nobody_waits_600_ms_whichever_machine_dies() {
+    bear(&ALL, 1000 * MS, false, Cluster::kill);
+}
+
+#[test]
+fn nobody_waits_600_ms_whichever_machine_falls_silent() {
+    bear(&ALL, 1000 * MS, false, |cluster, site| cluster.pause(site, LONG));
+}
+
+#[test]
+fn nobody_waits_600_ms_for_a_machine_that_only_its_members_reach() {
+    bear(&EXTREMES, 1000 * MS, true, |cluster, site| cluster.sites[site].cut_off = true);
+}
+
+#[test]
+fn nobody_waits_600_ms_for_an_executor_that_hangs() {
+    bear(&EXTREMES, 1000 * MS, true, |cluster, site| cluster.hold_up_execution(site, LONG));
+}
+
+#[test]
+fn nobody_waits_600_ms_for_a_disk_that_hangs() {
+    bear(&EXTREMES, 1500 * MS, true, |cluster, site| {
+        cluster.sites[site].sync_time = LONG;
+        cluster.hold_up_archive(site, LONG);
+    });
+}
+
+/// The replica goes on until the bound on that worker's queue is reached, which takes 1.3 s.
+#[test]
+fn no_payment_waits_600_ms_for_a_log_or_a_history_that_hangs() {
+    bear(&EXTREMES, 2000 * MS, false, |cluster, site| cluster.sites[site].sync_time = LONG);
+    bear(&EXTREMES, 2000 * MS, false, |cluster, site| cluster.hold_up_archive(site, LONG));
 }
 
 /// The last site.
