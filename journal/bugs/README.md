@@ -12,7 +12,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
-| [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
@@ -146,7 +145,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
-| [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | partly fixed |
+| [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | fixed |
 
 ## Command line
 

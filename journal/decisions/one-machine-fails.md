@@ -25,7 +25,14 @@ A replica has now [hung](../../crates/replica/src/health.rs) if most peers are p
 - Both its log and its history are stuck. The log alone delays no member, and the history alone may be in a long sync on all replicas at once.
 - A worker's queue is at its bound. That counts at once if a later block is certified.
 
-HANG_REAL
+On real processes, [a script](../../experiments/members-failures/hang-disk.py) held one replica's log and history in their system calls for 4 s. Each figure is one run, at a third of the peak.
+
+| The longest wait for an answer; for an event of a feed, ms | Before | After |
+|---|--:|--:|
+| The farthest gateway's disk hangs | 1,077; 3,152 | 328; 457 |
+| The leader's | 1,056; 3,185 | 511; 462 |
+
+The benchmark had not counted a feed's wait: a reaction was timed from when its payee read the offer. It now reports `event_max_ms`.
 
 **Still over the target:** feeds wait 1.3 s for a history that hangs alone, until its queue is full. Members wait 2.3 s at a gateway whose protocol thread alone is stuck.
 
@@ -66,7 +73,7 @@ Four things in the code could not work, or cost a minute:
 - **The brake,** as above.
 - **One thread checked the snapshot's chunks,** at 60 MB/s.
 
-CATCH_UP
+The estimate leaves out a seal that the replica must sweep while it catches up, and assumes an execution rate that no catch-up has shown yet. On the busy machine one ran at 400,000 signed operations a second, with no thread over half busy.
 
 ## One member fails
 
