@@ -89,9 +89,10 @@ impl ExecutionWorker {
     }
 
     /// Lets it go on to the next block while the ledger's threads hash the last. Without an outlet
-    /// it waits for each result, and so does the same whatever those threads do.
-    pub fn stream_to(&mut self, outlet: Outlet) {
+    /// it waits for each result, and so does the same whatever those threads do. Returns whether it will.
+    pub fn stream_to(&mut self, outlet: Outlet) -> bool {
         self.outlet = self.slowdown.is_zero().then_some(outlet);
+        self.outlet.is_some()
     }
 
     /// The final state.

@@ -215,7 +215,8 @@ impl Stopwatch {
     }
 }
 
-pub(super) fn thread_time() -> Duration {
+/// The CPU time that this thread has used.
+pub fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 

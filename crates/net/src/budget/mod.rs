@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 pub use self::backstop::ReleaseMemory;
 pub use self::{
     backstop::keep_memory_under,
-    cpu::{CpuBudget, Stopwatch, Turn, in_turns},
+    cpu::{CpuBudget, Stopwatch, Turn, in_turns, thread_time},
     meter::{Lease, Meter, Work},
     slots::{ConnectionHandle, Slot, Slots},
     sockets::{MeasuredStream, keep_sockets_bounded},

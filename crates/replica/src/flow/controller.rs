@@ -14,13 +14,16 @@
 //!
 //! A full block holds one *quantum* of an executor's work. A transfer costs about the same in a block of any
 //! size, but waits while all of its block passes through each stage. So blocks stay short under any load.
+//!
+//! On busy cores a block also waits between its stages, and three are too few to keep the executor at work. More of
+//! them delay every member, which pays only if the load is *broad*: if it is most members' own, and no flood or file.
 
 use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::Duration};
 
 use kestrel_types::{Height, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use super::{amount_in, next_departure, time_for};
+use super::{amount_in, meter::GAIN_MAX, next_departure, time_for};
 
 /// A block may take this much longer than the network needs before it counts as late. That covers
 /// its execution and two syncs of a poor disk.
@@ -33,6 +36,13 @@ const REPORT_AGE_HEARTBEATS: usize = 5;
 /// The leader's executor is given another block while it holds no more than this many quanta. It then has
 /// one to decode, one to apply and one to hash.
 const HELD_QUANTA: u32 = 2;
+/// The load is broad if at least the second of these parts of it comes in small batches, and not at all below the first.
+const BROAD_PARTS: (f64, f64) = (0.2, 0.4);
+/// The pipeline is twice as deep once the executor could do this many times what it does.
+const IDLE_GAIN: f64 = 1.3;
+/// A broad load is served in the order of its arrival while the queue is no longer than this. The fair queue would put
+/// all of the wait on the largest members, and so make it several times as long.
+const BRIEF_QUEUE: Duration = Duration::from_millis(30);
 /// A block takes the leader's link for at most this many quanta. On a thin link, a shorter one would be
 /// mostly votes and framing.
 const SENDING_QUANTA: u32 = 3;
@@ -164,6 +174,8 @@ pub(crate) struct Budget {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Contents {
     pub(crate) transfers: u64,
+    /// Those of them that came in small batches.
+    pub(crate) in_small_batches: u64,
     pub(crate) bytes: usize,
     /// How long followers must wait for copies that take a detour. That is no queue.
     pub(crate) lateness: Duration,
@@ -192,6 +204,10 @@ pub(crate) struct FlowController {
     last_cut: Cut,
     /// The transfers and the bytes of recent blocks, both decaying exponentially.
     recent: (f64, f64),
+    /// Likewise those of the transfers that came in small batches.
+    recent_small: f64,
+    /// What the leader's executor did in a second of work, as of the last block.
+    own_mean: u64,
 }
 
 /// What the pace after a block is worked out from.
@@ -229,6 +245,8 @@ impl FlowController {
             paced_until: Duration::ZERO,
             last_cut: Cut::default(),
             recent: (0.0, 0.0),
+            recent_small: 0.0,
+            own_mean: u64::MAX,
         }
     }
 
@@ -259,11 +277,14 @@ impl FlowController {
         // Slower ones will not be among the first to vote, however near they are.
         let keeps_up = |capacity: &Capacity| capacity.mean_rate >= scale(mean, KEEPS_UP);
         let votes = voters().filter(|(it, _)| keeps_up(it)).map(|(_, time)| time);
-        self.trip = best(quorum, votes).unwrap_or_default() + SLACK;
+        self.trip = best(quorum, votes).unwrap_or_default() + SLACK.mul_f64(self.depth());
 
         let behind = self.quantum().mul_f64(BEHIND_QUANTA);
         let limit = |Report { replica, capacity, is_source, .. }: &Report| {
             let behind = if capacity.rate >= FAST_RATE { behind.max(BEHIND_MIN) } else { behind };
+            // Waits between its stages are no backlog.
+            let idleness = capacity.rate as f64 / capacity.mean_rate.max(1) as f64;
+            let behind = behind.mul_f64(idleness.clamp(1.0, GAIN_MAX));
             let excess = capacity.queue_delay.checked_sub(behind)?;
             let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
             (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
@@ -282,7 +303,8 @@ impl FlowController {
         let rate = self.quorum_limit();
         let amount = |time, rate| amount_in(time, rate).max(BLOCK_TRANSFERS_MIN);
         let transfers = amount(quantum, rate.min(executor.rate));
-        let has_room = self.backlog(executor) <= amount(quantum * HELD_QUANTA, executor.rate)
+        let has_room = self.backlog(executor)
+            <= amount((quantum * HELD_QUANTA).mul_f64(self.depth()), executor.rate)
             && self.transfers_in_flight < amount(self.trip, rate);
         let bytes = link_rate
             .map_or(usize::MAX, |rate| amount_in(quantum * SENDING_QUANTA, rate).max(1) as usize);
@@ -305,6 +327,8 @@ impl FlowController {
         self.transfers_in_flight += transfers;
         self.recent.0 = self.recent.0 * SIZES_KEPT + transfers as f64;
         self.recent.1 = self.recent.1 * SIZES_KEPT + held.bytes as f64;
+        self.recent_small = self.recent_small * SIZES_KEPT + held.in_small_batches as f64;
+        self.own_mean = own_rate;
         let share = transfers as f64 / self.transfers_in_flight.max(1) as f64;
         let before = self.in_flight.back().map_or(now, |block| block.timed_from);
         let timed_from = before.max(now + held.lateness);
@@ -317,6 +341,23 @@ impl FlowController {
         let link_due = next_departure(self.last_cut.link_due, now, sending);
         self.last_cut = Cut { at: now, transfers, link_due };
         self.paced_until = self.pace();
+    }
+
+    /// Whether a batch that finds `queued` transfers waiting should simply follow them.
+    pub(crate) fn serves_in_order(&self, queued: u64) -> bool {
+        let rate = self.own_mean.min(self.followers_rate().0).min(self.link_limit());
+        self.breadth() >= 1.0 && time_for(queued, rate) <= BRIEF_QUEUE
+    }
+
+    /// From 0 for a flood, to 1.
+    fn breadth(&self) -> f64 {
+        progress(self.recent_small / (self.recent.0 + SIZE_PRIOR.0), BROAD_PARTS)
+    }
+
+    /// From 1 to 2: how many times the usual amount the pipeline may hold.
+    fn depth(&self) -> f64 {
+        let gain = self.own_rates[0] as f64 / self.own_mean.max(1) as f64;
+        1.0 + self.breadth() * progress(gain, (1.0, IDLE_GAIN))
     }
 
     /// A block holds at least what can arrive in one interval.
@@ -402,6 +443,11 @@ fn best<T: Ord>(count: usize, values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
     values.into_iter().take(count).next_back()
+}
+
+/// How far `value` has come from the first bound to the second, from 0 to 1.
+fn progress(value: f64, (from, to): (f64, f64)) -> f64 {
+    ((value - from) / (to - from)).clamp(0.0, 1.0)
 }
 
 fn scale(rate: u64, factor: f64) -> u64 {

@@ -46,6 +46,14 @@ impl<T> FairQueue<T> {
         self.arrivals += 1;
     }
 
+    /// Adds an item behind all others that were added so, at no cost to its member.
+    pub(crate) fn push_back(&mut self, member: MemberId, transfers: u64, item: T) {
+        let stamp = self.newest.entry(member).or_default();
+        *stamp = self.virtual_time.max(*stamp);
+        self.items.insert((*stamp, self.arrivals), (item, transfers));
+        self.arrivals += 1;
+    }
+
     /// Adds an item that costs nothing, and so goes before any member's.
     pub(crate) fn push_front(&mut self, item: T) {
         self.items.insert((0, self.arrivals), (item, 0));
@@ -98,6 +106,19 @@ mod tests {
         push(&mut queue, 2, 1, 10, 10_000);
         push(&mut queue, 3, 3, 500, 200);
         assert_eq!(serve(&mut queue, 50_000), [(1, 10_000), (2, 10_000), (3, 30_000)].into());
+    }
+
+    #[test]
+    fn items_that_are_pushed_back_keep_their_order_and_a_light_member_still_passes_them() {
+        let mut queue = FairQueue::default();
+        push(&mut queue, 1, 1, 1000, 3);
+        serve(&mut queue, 2000);
+        for (member, transfers) in [(1, 1), (2, 1000), (3, 1), (2, 1000)] {
+            queue.push_back(MemberId(member), transfers, member);
+        }
+        push(&mut queue, 4, 1, 10, 1);
+        let order = Vec::from_iter(std::iter::from_fn(|| queue.pop()));
+        assert_eq!(order, [(4, 10), (2, 1000), (3, 1), (2, 1000), (1, 1000), (1, 1)]);
     }
 
     #[test]

@@ -3,6 +3,10 @@
 //! From outside, time that the executor spends waiting for a core looks like work. That lowers the
 //! mean, though a larger block would have met the same wait. So capacity is the best recent sample,
 //! as bandwidth is in BBR: noise can only make a sample worse.
+//!
+//! That is not enough where every block waits for cores. The leader gives its executor what it gets through in a few
+//! quanta, so the samples show only what it was given, and each longer wait lowers the rate for good. The CPU time
+//! of the one thread that applies the rules does not depend on that, so it says how much more is worth trying.
 
 use std::time::Duration;
 
@@ -13,6 +17,9 @@ const PRIOR: (f64, f64) = (128.0, 0.000_128);
 const KEPT: f64 = 7.0 / 8.0;
 /// For how many heartbeats the best sample is remembered.
 const PEAK_HEARTBEATS: usize = 16;
+/// CPU time is believed up to this many times the mean rate. If the cores are not there, or another stage is the
+/// slowest, blocks wait that much longer for the executor.
+pub(super) const GAIN_MAX: f64 = 3.0;
 /// The load is measured over this long at least.
 const LOAD_SAMPLE_TIME: Duration = Duration::from_millis(500);
 
@@ -21,6 +28,9 @@ pub(crate) struct Meter {
     /// Transfers and busy time, both decaying exponentially.
     transfers: f64,
     busy_seconds: f64,
+    /// The CPU time of that work, likewise, and the host's last total, if it has given one.
+    cpu_seconds: f64,
+    cpu_total: Option<Duration>,
     /// Busy time has been counted up to here.
     counted_until: Duration,
     finished_at: Duration,
@@ -44,12 +54,19 @@ impl Meter {
         }
     }
 
+    /// Takes the CPU time that the executor's serial thread has used so far.
+    pub(crate) fn record_cpu(&mut self, total: Duration) {
+        let before = self.cpu_total.replace(total).unwrap_or(total);
+        self.cpu_seconds += total.saturating_sub(before).as_secs_f64();
+    }
+
     /// Runs at every heartbeat. A block in hand counts as it goes, so that an executor which is
     /// stuck shows as slow.
     pub(crate) fn decay(&mut self, now: Duration, busy_since: Option<Duration>) {
         self.count(now, busy_since.unwrap_or(now));
         self.transfers *= KEPT;
         self.busy_seconds *= KEPT;
+        self.cpu_seconds *= KEPT;
         self.peaks.rotate_right(1);
         self.peaks[0] = 0;
     }
@@ -79,9 +96,16 @@ impl Meter {
         ((self.transfers + PRIOR.0) / (self.busy_seconds + PRIOR.1)) as u64
     }
 
-    /// What it can do in a second.
-    pub(crate) fn capacity(&self) -> u64 {
+    /// The most that it has lately been seen to do in a second.
+    pub(crate) fn peak(&self) -> u64 {
         self.peaks.into_iter().fold(self.mean(), u64::max)
+    }
+
+    /// What it could do in a second, if it were given enough.
+    pub(crate) fn capacity(&self) -> u64 {
+        let by_cpu = (self.transfers + PRIOR.0) / (self.cpu_seconds + PRIOR.1);
+        let believed = self.cpu_total.map_or(0.0, |_| by_cpu.min(GAIN_MAX * self.mean() as f64));
+        self.peak().max(believed as u64)
     }
 
     fn count(&mut self, now: Duration, since: Duration) {
@@ -115,6 +139,17 @@ mod tests {
         execute(&mut meter, Duration::ZERO, 10 * MS);
         execute(&mut meter, 20 * MS, 190 * MS);
         assert_eq!((meter.mean() / 1000, meter.capacity() / 1000), (100, 1000));
+    }
+
+    #[test]
+    fn cpu_time_raises_the_capacity_to_at_most_three_times_the_mean() {
+        for (cpu_ms, capacity) in [(100, 100), (50, 202), (5, 303)] {
+            let mut meter = Meter::default();
+            meter.record_cpu(7 * MS);
+            execute(&mut meter, Duration::ZERO, 100 * MS);
+            meter.record_cpu((7 + cpu_ms) * MS);
+            assert!((meter.capacity() / 1000).abs_diff(capacity) <= 1, "{}", meter.capacity());
+        }
     }
 
     #[test]

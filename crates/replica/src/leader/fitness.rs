@@ -118,7 +118,7 @@ impl Fitness {
             2 * followers.iter().filter(|it| theirs(it) > own).count() > followers.len()
         };
         most_exceed(self.ordered.get(cx.now), |it| it.capacity.mean_rate / ADVANTAGE)
-            && (most_exceed(chain.capacity().rate, |it| it.capacity.mean_rate / ADVANTAGE)
+            && (most_exceed(chain.execution().peak(), |it| it.capacity.mean_rate / ADVANTAGE)
                 || most_exceed(cx.uplink.throughput_max(cx.now), |it| {
                     it.link.rate / LINK_ADVANTAGE
                 }))

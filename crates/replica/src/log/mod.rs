@@ -328,6 +328,10 @@ impl Log {
         self.chain.review(is_keeping_up, now);
     }
 
+    pub(crate) fn record_execution_cpu(&mut self, total: Duration) {
+        self.chain.record_cpu(total);
+    }
+
     /// Whether this replica's own workers are so far behind that it should take no more blocks. Their
     /// queues have no other bound. They catch up without anybody's help, so this cannot deadlock.
     /// A replica sits out only while a majority goes on without it.

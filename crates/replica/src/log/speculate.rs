@@ -220,6 +220,10 @@ impl Chain {
         self.dispatched.above(self.executed)
     }
 
+    pub(super) fn record_cpu(&mut self, total: Duration) {
+        self.execution.record_cpu(total);
+    }
+
     pub(super) fn review(&mut self, is_keeping_up: bool, now: Duration) {
         self.execution.decay(now, self.executing_since());
         if is_keeping_up {

@@ -49,6 +49,8 @@ pub(crate) struct Dispatcher {
     pub(crate) resolver: Mailbox<ResolveWork>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(super) block_cost: Mutex<BlockCost>,
+    /// What the execution worker's rounds have used, if its blocks stream.
+    pub(super) execution_cpu: Mutex<Option<Duration>>,
     pub(super) parcel_interval: Mutex<Duration>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) calls: Calls,
@@ -91,6 +93,7 @@ impl Dispatcher {
             resolver: Mailbox::default(),
             snapshots: Mailbox::default(),
             block_cost: Mutex::default(),
+            execution_cpu: Mutex::default(),
             parcel_interval: Mutex::default(),
             peers,
             calls: Calls::default(),

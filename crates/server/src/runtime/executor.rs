@@ -7,6 +7,7 @@
 
 use std::time::Instant;
 
+use kestrel_net::budget::thread_time;
 use kestrel_node::{ExecutionWork, ExecutionWorker};
 use parking_lot::Mutex;
 
@@ -50,7 +51,10 @@ fn run(
     dispatcher: &Dispatcher,
 ) -> Option<Instant> {
     let (bytes, began) = (block_bytes(&jobs), Instant::now());
+    let cpu_before = thread_time();
     let again = rounds.run(jobs, dispatcher);
+    let cpu = thread_time() - cpu_before;
+    dispatcher.execution_cpu.lock().iter_mut().for_each(|total| *total += cpu);
     if let Some(bytes) = bytes {
         dispatcher.block_cost.lock().record(bytes, began.elapsed());
     }

@@ -44,6 +44,7 @@ pub(super) fn of_protocol(
         let commands = replica.poll(clock).into_iter();
         dispatcher.route_all(commands.inspect(|it| stages.command(it)).map(Work::from));
         if clock.monotonic >= status_due {
+            dispatcher.execution_cpu.lock().inspect(|total| replica.record_execution_cpu(*total));
             dispatcher.publish(share_handovers(&replica, clock, &dispatcher, &mut level_at));
             *dispatcher.parcel_interval.lock() = replica.parcel_interval();
             dispatcher.wake_overdue();

@@ -4,7 +4,7 @@
 //! block. While blocks are small, the protocol's thread and execution's mostly sleep: see
 //! [`Inbox`](crate::peers::inbox) and [`Executor`].
 
-use std::{sync::Arc, thread};
+use std::{sync::Arc, thread, time::Duration};
 
 use kestrel_net::mailbox::Mailbox;
 use kestrel_node::{LogWorker, Node, Prober, Work, Worker};
@@ -21,7 +21,8 @@ use crate::setup::vmclock::VmClock;
 pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: &Arc<Dispatcher>) {
     let Node { replica, log, mut execution, archive, resolver, snapshots, history, .. } = node;
     let outlet = dispatcher.clone();
-    execution.stream_to(Arc::new(move |event| outlet.route(Work::Replica(event))));
+    let streams = execution.stream_to(Arc::new(move |event| outlet.route(Work::Replica(event))));
+    *dispatcher.execution_cpu.lock() = streams.then_some(Duration::ZERO);
     let executor = Arc::new(Executor::new(Rounds::new("execution", execution, dispatcher)));
     let lent = executor.clone();
     spawn("log", dispatcher, move |dispatcher| keep_log(log, &lent, dispatcher));

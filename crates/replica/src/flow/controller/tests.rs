@@ -211,3 +211,32 @@ fn the_admission_rate_is_no_more_than_the_link_carries() {
     let Admission { rate, bottleneck, .. } = controller.admission(RATE, 0);
     assert_eq!((rate / 1000, bottleneck), (10, Bottleneck::Quorum));
 }
+
+/// After twenty blocks of which this part came in small batches, from an executor that does `mean` of its `RATE`.
+fn loaded(small_part: f64, mean: u64) -> FlowController {
+    let mut controller = controller(LIMITS, |_| {});
+    controller.set_own_rate(RATE);
+    for height in 1..=20 {
+        let in_small_batches = (10_000.0 * small_part) as u64;
+        let held = Contents { transfers: 10_000, in_small_batches, ..Contents::default() };
+        controller.on_cut(Duration::ZERO, Height(height), held, mean);
+    }
+    controller.on_final(Duration::ZERO, Height(14));
+    controller
+}
+
+#[test]
+fn an_executor_that_waits_for_cores_holds_more_blocks_but_not_of_a_flood() {
+    for (small_part, mean, blocks) in [(0.6, RATE / 2, 5), (0.6, RATE, 3), (0.05, RATE / 2, 3)] {
+        let controller = loaded(small_part, mean);
+        let has_room = |held: &u64| controller.budget(&executor(21 - held..=20)).is_some();
+        assert_eq!((0..=6).filter(has_room).count(), blocks, "{small_part}, {mean}");
+    }
+}
+
+#[test]
+fn only_a_brief_queue_of_a_broad_load_is_served_in_order() {
+    assert!(loaded(0.6, RATE).serves_in_order(30_000));
+    assert!(!loaded(0.6, RATE).serves_in_order(31_000));
+    assert!(!loaded(0.05, RATE).serves_in_order(1));
+}
