@@ -1,7 +1,7 @@
 //! Whether this gateway is so short of CPU time that its members would be answered sooner elsewhere.
 //!
-//! It is if its process keeps being stopped, as under a quota, or if its executor is left far behind. Neither
-//! counts while its peers lag too: members that moved then would only add their repeats to the overload.
+//! It is if its process keeps being stopped, as under a quota, if its executor is left far behind, or if the
+//! replica's own thread is stuck while streams are served. None of that counts while its peers lag too: members that moved then would only add their repeats to the overload.
 
 use std::time::Duration;
 
@@ -17,18 +17,23 @@ const EXECUTE_WAIT_MAX: Duration = Duration::from_millis(160);
 const PEER_LAG_MAX: Duration = Duration::from_millis(12);
 /// Peers' word on a stall that they shared comes a stall later. So at first a far smaller lag shows that.
 const FIRST_PEER_LAG_MAX: Duration = Duration::from_millis(6);
+/// Streams may run a moment before the replica's thread after a pause of the whole process, but not this long.
+const STUCK_FOR: Duration = Duration::from_millis(100);
 const HELD_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Starvation {
     stalls: u32,
     stall_ended_at: Duration,
+    /// When a stream first found that the newest status was a stall old.
+    found_stale_at: Option<Duration>,
     until: Duration,
 }
 
 impl Starvation {
     /// Takes a status, and the time of the one `before`.
     pub(crate) fn on_status(&mut self, before: Duration, status: &Status) {
+        self.found_stale_at = None;
         if let stalls @ 1.. = self.stalls_between(before, status.at) {
             (self.stalls, self.stall_ended_at) = (stalls, status.at);
         }
@@ -40,8 +45,11 @@ impl Starvation {
     }
 
     /// After a stall, streams may get their turn before the newest `status` is renewed.
-    pub(crate) fn is_slow(&self, now: Duration, status: &Status) -> bool {
-        now < self.until || is_alone(self.stalls_between(status.at, now), status)
+    pub(crate) fn is_slow(&mut self, now: Duration, status: &Status) -> bool {
+        let is_stuck = now >= status.at + STALL
+            && now >= *self.found_stale_at.get_or_insert(now) + STUCK_FOR
+            && do_most_peers_keep(PEER_LAG_MAX, status);
+        is_stuck || now < self.until || is_alone(self.stalls_between(status.at, now), status)
     }
 
     /// How many stalls in a row there have been, if this gap between two statuses is one. Otherwise zero.

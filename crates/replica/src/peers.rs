@@ -36,6 +36,10 @@ const LAPSES_KEPT_FOR: Duration = Duration::from_secs(10);
 /// The most that is added to timeouts while a majority is that slow.
 const STRETCH_MAX: Duration = Duration::from_secs(3);
 
+/// A peer keeps stalling if it sent this many heartbeats in a row this late, as under a quota on CPU time.
+const STALLS_MIN: u32 = 2;
+const STALL: Duration = Duration::from_millis(45);
+
 /// What a round trip is taken to be until it is measured.
 const UNMEASURED: Duration = Duration::from_millis(150);
 
@@ -77,6 +81,8 @@ struct Peer {
     noise: Duration,
     /// Its recent silences for which it would have been taken for gone: when each ended, and its length.
     lapses: VecDeque<(Duration, Duration)>,
+    /// How many heartbeats in a row it has sent after a stall, by its own clock.
+    stalls: u32,
     /// When its link ended, unless it has answered a later heartbeat.
     disconnected_at: Option<Duration>,
 }
@@ -354,6 +360,12 @@ impl Peers {
             peer.round_trips.truncate(SAMPLES_MAX - 1);
             peer.round_trips.push_front(round_trip);
         }
+        // One that is sent early, for some news, shows nothing.
+        let pause = peer.heard.as_ref().map(|(last, _)| heartbeat.sent - last.sent);
+        if let Some(lateness) = pause.and_then(|it| it.checked_sub(self.heartbeat_interval / 2)) {
+            let is_stall = lateness >= self.heartbeat_interval / 2 + STALL;
+            peer.stalls = if is_stall { peer.stalls.saturating_add(1) } else { 0 };
+        }
         let gap = peer.heard.as_ref().map(|(_, at)| now - *at);
         peer.lapses.extend(gap.filter(|gap| *gap >= self.silence).map(|gap| (now, gap)));
         let gap = gap.filter(|gap| *gap < OUTAGE);
@@ -388,6 +400,11 @@ impl Peers {
     pub(crate) fn is_suspected(&self, id: ReplicaId, now: Duration) -> bool {
         let heard = self.peers[id].heard.as_ref();
         heard.is_none_or(|(_, at)| self.suspected_from(id, *at + self.heartbeat_interval) <= now)
+    }
+
+    /// Whether its process keeps being stopped, each time too briefly to be suspected.
+    pub(crate) fn keeps_stalling(&self, id: ReplicaId) -> bool {
+        self.peers[id].stalls >= STALLS_MIN
     }
 
     /// When its last heartbeat arrived.

@@ -13,6 +13,9 @@ use crate::{
     voter::Voter,
 };
 
+/// A replica that has shared a peer's stalls has a longer lag than this.
+const PROMPT_LAG_MAX: Duration = Duration::from_millis(6);
+
 impl Replica {
     /// The last block of its log. This is far cheaper than the whole [`status`](Self::status).
     pub fn log_end(&self) -> BlockId {
@@ -30,8 +33,12 @@ impl Replica {
             round_trip: peers.round_trip(id),
             lag: peers.live_heartbeat(id, now).map(|it| it.lag),
         };
+        // A starved gateway is late in telling its members, so their spares do, unless those lag too.
+        let is_starved = |id| peers.keeps_stalling(id) && self.health.lag() <= PROMPT_LAG_MAX;
         let serves = |gateway| match peers.live_heartbeat(gateway, now) {
-            Some(heartbeat) => heartbeat.is_serving && !peers.is_suspected(gateway, now),
+            Some(heartbeat) => {
+                heartbeat.is_serving && !peers.is_suspected(gateway, now) && !is_starved(gateway)
+            }
             None => gateway == id && serving,
         };
         let floor = |gateway| self.floors.get(gateway).copied().filter(|_| serves(gateway));

@@ -353,6 +353,16 @@ fn members_leave_a_gateway_that_is_starved_of_cpu_time_and_return_when_it_is_wel
 }
 
 #[test]
+fn members_leave_within_600_ms_a_gateway_whose_protocol_thread_is_stuck() {
+    let mut cluster = warm(large(), 15_000);
+    cluster.hold_up_protocol(5, 60_000 * MS);
+    let start = cluster.now;
+    cluster.run(3000 * MS, |it| it.offer(15_000));
+    let due = cluster.payments.iter().filter(|it| it.due_at < start + 2000 * MS);
+    assert_within(due.map(|it| it.latency.expect("it is answered")).max().unwrap(), 0..=600);
+}
+
+#[test]
 fn members_stay_where_they_are_while_every_replica_is_starved() {
     let mut cluster = warm(large(), 15_000);
     cluster.run(7000 * MS, |it| starve(it, 0..7));
