@@ -174,7 +174,7 @@ impl Route {
             self.overruled = self.current.filter(|current| *current != id);
             for (id, replica) in (0..).zip(&mut self.replicas) {
                 let is_listed = response.gateways.iter().any(|gateway| gateway.replica == id);
-                replica.iter_mut().for_each(|replica| replica.is_reported_down = !is_listed);
+                replica.iter_mut().for_each(|replica| replica.report(now, !is_listed));
             }
             self.take_latencies(id);
         } else if self.overruled.take_if(|it| *it == id).is_some() && self.current == Some(id) {
@@ -277,10 +277,12 @@ impl Route {
 
     /// From when the client has no usable replica, or only one that has not been heard since the
     /// other failed and has missed a keep-alive. It then dials them all: neighbours fail together.
+    /// But a replica that takes in a crowd is often late, and would be the later for all those handshakes.
     fn stranded_at(&self, now: Instant) -> Option<Instant> {
         let mut usable = self.all().filter(|(_, replica)| replica.is_usable());
         let Some((_, last)) = usable.next() else { return Some(now) };
-        let is_suspect = self.short_since.is_some_and(|since| last.heard_at <= since);
+        let is_suspect =
+            self.short_since.is_some_and(|since| last.heard_at <= since) && !last.is_crowded();
         last.misses_at().filter(|_| usable.next().is_none() && is_suspect)
     }
 
@@ -324,10 +326,12 @@ impl Route {
         let best = usable.map(|(id, replica)| (replica.is_reported_down, replica.rank(), id)).min();
         if let Some(id) = self.current {
             let replica = self.replica(id);
+            let keep_alive = replica.keep_alive;
             let (standing, cost) = replica.rank();
             let to_beat = (standing, cost.saturating_sub(BETTER_BY));
             if !replica.is_usable() {
                 replica.let_down = true;
+                best.into_iter().for_each(|(.., heir)| self.replica(heir).inherit(keep_alive));
             } else if best.is_none_or(|(is_down, rank, _)| is_down || rank >= to_beat) {
                 return;
             }

@@ -112,7 +112,7 @@ pub(crate) struct Replica {
     /// Whether it can read details, once a pong on this connection has told.
     pub(crate) takes_details: Option<bool>,
     /// The longest silence that it last announced.
-    keep_alive: Duration,
+    pub(super) keep_alive: Duration,
     keep_alive_at_failure: Duration,
     second_look_at: Option<Instant>,
     redial_pause: Duration,
@@ -207,7 +207,7 @@ impl Replica {
         let is_prompt = self.is_placed && now < self.dialled_at + WARMING_MAX;
         match (self.connection, &self.trouble) {
             (Connection::Open | Connection::Closed { .. }, None) => !self.is_reported_down,
-            (_, None | Some(Trouble::Connecting)) => is_prompt,
+            (_, None | Some(Trouble::Connecting)) => is_prompt && !self.is_reported_down,
             _ => false,
         }
     }
@@ -313,6 +313,18 @@ impl Replica {
         self.keep_alive = keep_alive.clamp(least, KEEP_ALIVE_MAX);
     }
 
+    /// Takes another replica's word on whether it serves. Its crowd hears of its return at one moment, so the pause
+    /// before the next dial begins anew.
+    pub(super) fn report(&mut self, now: Instant, is_down: bool) {
+        let is_back = std::mem::replace(&mut self.is_reported_down, is_down) && !is_down;
+        if is_back
+            && self.is_crowded()
+            && let Connection::Closed { since } = &mut self.connection
+        {
+            *since = now;
+        }
+    }
+
     /// Whether it has been dialled, and has not been heard since.
     pub(super) fn is_connecting(&self) -> bool {
         !matches!(self.connection, Connection::Closed { .. }) && self.heard_at <= self.dialled_at
@@ -321,6 +333,11 @@ impl Replica {
     /// Whether it is closed, after more than one failure in a row.
     pub(super) fn has_failed_again(&self) -> bool {
         matches!(self.connection, Connection::Closed { .. }) && self.redial_pause > REDIAL_MIN
+    }
+
+    /// It is about to get the crowd of a replica that announced this `keep_alive`, and will be slow to say so itself.
+    pub(super) fn inherit(&mut self, keep_alive: Duration) {
+        self.keep_alive = self.keep_alive.max(keep_alive);
     }
 
     /// Whether it had a crowd of members when it last spoke.
@@ -424,6 +441,8 @@ impl Replica {
                     _ if self.redial_pause.is_zero() => Duration::ZERO,
                     Need::Urgent => self.redial_pause,
                     Need::Fallback { pause } => pause,
+                    // The gateway will say when it serves again, so a crowd need not keep knocking.
+                    _ if self.is_reported_down && self.is_crowded() => PING_INTERVAL,
                     Need::Wanted | Need::None => REDIAL_MAX,
                 };
                 due(since + pause.mul_f64(0.5 + spread / 2.0))?;

@@ -30,11 +30,13 @@ impl Route {
         scout
     }
 
-    /// Bounds the round trip of each replica that has not been measured.
+    /// Bounds the round trip of each replica that has not been measured. One that is down keeps its bound, since
+    /// those that say so no longer tell their round trips to it.
     pub(super) fn estimate_round_trips(&mut self) {
         for id in (0..self.replicas.len() as u8).map(ReplicaId) {
             let bound = self.all().filter_map(|(_, witness)| bound(witness, id)).max();
-            if let Some((replica, bound)) = self.replicas[id.index()].as_mut().zip(bound) {
+            let replica = self.replicas[id.index()].as_mut().filter(|it| !it.is_reported_down);
+            if let Some((replica, bound)) = replica.zip(bound) {
                 replica.estimate(bound);
             }
         }

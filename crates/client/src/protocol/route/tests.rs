@@ -131,7 +131,10 @@ impl World {
             let round_trip_us = Some(1000 * ms.abs_diff(ROUND_TRIPS_MS[id.index()]) as u32);
             pb::Gateway { replica, latency_us: 0, round_trip_us }
         };
-        let gateways = (0..).zip(ROUND_TRIPS_MS).filter(|_| self.tells_round_trips).map(gateway);
+        let is_told = |(replica, _): &(u32, u64)| {
+            self.tells_round_trips && self.health[*replica as usize] != Health::Dead
+        };
+        let gateways = (0..).zip(ROUND_TRIPS_MS).filter(is_told).map(gateway);
         let response = pb::SubmitResponse {
             not_serving: health == Health::CutOff,
             is_slow: health == Health::Starved,
@@ -205,6 +208,30 @@ fn it_fails_over_to_replicas_that_it_has_never_measured() {
     world.health[..3].fill(Health::Dead);
     world.run(130);
     assert_eq!(world.route.current(), Some(ReplicaId(3)));
+}
+
+#[test]
+fn the_death_of_a_far_replica_that_it_has_never_measured_causes_no_dial() {
+    let mut world = World { tells_round_trips: true, ..World::new() };
+    world.route.spread = 0.9;
+    world.run(3_000);
+    (world.health[0], world.dials) = (Health::Dead, 0);
+    world.run(45_000);
+    assert_eq!((world.dials, world.connected()), (0, vec![1, 2]));
+}
+
+#[test]
+fn one_of_a_crowd_gives_its_spare_time_to_take_the_crowd_in() {
+    let mut world = World::settled();
+    world.keep_alive_ms = 150;
+    world.note_crowd();
+    (world.health[NEAREST.index()], world.health[SPARE.index()]) = (Health::Dead, Health::Paused);
+    world.run(1);
+    world.send();
+    world.run(450);
+    assert_eq!((world.route.current(), world.connected()), (Some(SPARE), vec![2]));
+    world.run(100 + ROUND_TRIPS_MS[0]);
+    assert_eq!(world.route.current(), Some(ReplicaId(0)));
 }
 
 #[test]
@@ -300,6 +327,23 @@ fn the_clients_of_a_dead_replica_do_not_all_shake_hands_at_once() {
         let times = Vec::from_iter((1..10).map(|tenths| dialled_ms(tenths).unwrap()));
         assert!(times.windows(2).all(|pair| pair[1] >= pair[0] + 300), "{times:?}");
     }
+}
+
+#[test]
+fn one_of_a_crowd_seldom_dials_a_dead_replica_until_that_is_reported_to_serve() {
+    let mut world = World { keep_alive_ms: 150, ..World::new() };
+    world.run(3_000);
+    world.health[NEAREST.index()] = Health::Dead;
+    world.report([Some(0), None, Some(0), Some(0)]);
+    world.run(2_000);
+    world.dials = 0;
+    world.run(10_000);
+    world.health[NEAREST.index()] = Health::Well;
+    world.report([Some(0); 4]);
+    world.run(1_000);
+    assert_eq!(world.dials, 0);
+    world.run(2_000);
+    assert_eq!(world.route.current(), Some(NEAREST));
 }
 
 #[test]
