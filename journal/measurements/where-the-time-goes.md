@@ -47,3 +47,7 @@ The leader named its own executor as the bottleneck in half of the samples, and 
 
 The second question was how much of that idle time the leader's flow control could recover. Seven other machines could not tell: one was so slow that it took 300 ms for a block, and the runs overran their turns and gave no verdict.
 They did show that such a machine held all seven to 120,000 to 300,000 a second.
+
+## After the changes
+
+The third question is whether seven machines of 8 cores and 32 GiB now carry the national load with its 250 million accounts, and what binds if they do not. Four such replicas and their load fill one machine's cores and its disk.
