@@ -100,8 +100,11 @@ def prepare(live: Live) -> list[Call]:
     replace_the_voter(live)
     account, start = {"account": str(PAYER)}, {"cursor": {"height": "1", "index": "0"}}
     paid = payments(live, 1, PAYMENT.amount)
+    with live.client(2) as payee:
+        receipt = payee.receipt(payee.find_payments(payment_id_of("yes")).events[-1].place).to_json()
     calls = [
         *paid,
+        Call("PresentReceipt", {"json": receipt}, 2),
         *payments(live, 2, FUNDS),
         *payments(live, 1, 7, problem="conflict"),
         *(Call("GetReceipt", {"height": str(height), "index": index}, 0) for height, index in places),

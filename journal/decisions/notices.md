@@ -20,7 +20,7 @@ These were compared by reasoning, and only the last was built.
 | **The gateway's evidence, as for a return** | Nothing about others' payments. It can pay one cent and then write about that. |
 
 The evidence already had its hard cases solved: a payment that settles during the search, a cut that drops it, and history past retention. A notice shares that code through `Operation::earlier_payment`.
-Its cost is that a recall ends with retention, as the return that would answer it does.
+Its cost is that a recall past retention [needs a receipt](old-payments.md), as the return that would answer it does.
 
 Every refusal is `unknown_payment`. Clients of release 0.3.0 know it, and it says nothing of whether an id exists between other members.
 

@@ -5,11 +5,13 @@
 //! | `verify` | checks a backup, or a span of an archive, with nothing but the cluster's public keys |
 //! | `storage` | the archive's objects, and the directories or buckets that each hold a copy of them |
 //! | `read` | audits, receipts and statements from an archive, and filling a replica's history |
+//! | `indexer` | keeps an observer's outline of the archive, through which it answers for old blocks |
 //! | `archiver` | follows a cluster, executes its blocks again, stores them, and raises the floor |
 //!
 //! Every function here blocks, so call none from an asynchronous task.
 
 mod archiver;
+mod indexer;
 mod read;
 mod stopped;
 mod storage;
@@ -18,6 +20,7 @@ mod verify;
 use std::sync::LazyLock;
 
 pub use archiver::{Archiver, Connect, Options, Report, Retention};
+pub use indexer::Indexer;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub use read::{ArchivedStatement, Audit, Reader};
 pub use stopped::StoppedDisk;

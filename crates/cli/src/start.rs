@@ -3,7 +3,9 @@
 use std::{ffi::c_long, io, path::PathBuf, process::ExitCode, thread};
 
 use anyhow::Result;
+use kestrel_archive::Indexer;
 use kestrel_server::{Config, ConfigError, Failure, LogFormat, Override};
+use kestrel_store::{RealDisk, history::Salt};
 use rustix::process::{Signal, getpid, kill_process};
 
 use crate::old_files::refuse_old_files;
@@ -48,7 +50,18 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     }
     let run = |config| {
         refuse_old_files(&config)?;
-        kestrel_server::run(&config, || mimalloc::collect(true))
+        let archive = config.archive();
+        let disk = archive.as_ref().map(|(.., dir)| RealDisk::new(dir)).transpose()?;
+        kestrel_server::run_beside(
+            &config,
+            || mimalloc::collect(true),
+            |gateway| {
+                let Some(((locations, period, _), disk)) = archive.zip(disk) else { return };
+                let (cluster, live) = (gateway.cluster(), gateway.history().clone());
+                Indexer { locations, cluster, disk, period, live, salt: Salt(rand::random()) }
+                    .start();
+            },
+        )
     };
     match config.map_err(Failure::from).and_then(run) {
         Ok(()) => {

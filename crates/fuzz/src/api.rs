@@ -175,6 +175,7 @@ const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/G
     Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt
     Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetRoster
     Operator/GetStatus Operator/ReadLog Operator/ListMembers Operator/GetTrialBalance
+    Ledger/PresentReceipt
     Ledger/ListAccounts Ledger/ListHolds Ledger/ListOffers Ledger/ListDirectory Ledger/GetDayStatement
     Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory Operator/RequestSeal";
 

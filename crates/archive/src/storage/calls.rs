@@ -131,6 +131,11 @@ impl Location {
         if is_absent { Ok(None) } else { Err(self.unusable(&error)) }
     }
 
+    /// A part of an object, which nothing has checked.
+    pub(super) async fn get_range(&self, name: &str, range: std::ops::Range<u64>) -> Result<Bytes> {
+        self.step(self.store.get_range(&name.into(), range)).await
+    }
+
     async fn download(&self, name: &str) -> Result<Bytes> {
         let mut pieces = self.step(self.store.get(&name.into())).await?.into_stream();
         let mut bytes = Vec::new();

@@ -24,6 +24,8 @@ use crate::RUNTIME;
 /// Begins every object.
 const MAGIC: [u8; 8] = *b"KSTL-ARC";
 const VERSION: u32 = 1;
+/// Where an object's contents begin.
+pub(super) const CONTENTS_OFFSET: usize = MAGIC.len() + size_of_val(&VERSION);
 /// So many of the newest objects are looked for again and again, and at most so many wait for a first look.
 const RECENT_KEPT: usize = 8;
 const RECENT_MAX: usize = 256;
@@ -251,6 +253,17 @@ impl Copies {
             }
         }
         Err(failure)
+    }
+
+    /// The first copy of a part of an object that `accept` takes.
+    pub(super) fn get_part<T>(
+        &self,
+        name: &str,
+        range: std::ops::Range<u64>,
+        accept: impl Fn(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let read = |it: &Location| RUNTIME.block_on(it.get_range(name, range.clone())).ok();
+        self.locations.iter().find_map(|it| accept(&read(it)?))
     }
 
     /// Lists a directory. If it `may_skip` locations that fail, it needs only one answer.

@@ -20,6 +20,7 @@
 //! or a second archiver can leave spare objects but never a wrong one. A recovery removes nothing
 //! either: each name has a term, which shows whether a timeline has kept the object's blocks.
 
+mod addresses;
 mod alarms;
 mod calls;
 mod copies;
@@ -83,6 +84,14 @@ impl Archive {
         Ok(archive)
     }
 
+    /// Likewise for a reader that checks by itself whether it has all, and so can do without a copy that fails.
+    pub(crate) fn open_to_read_any_copy(
+        locations: Vec<Location>,
+        cluster: ClusterId,
+    ) -> Result<Self> {
+        Self::on_skipping(Arc::new(Copies::new(locations)?), cluster, true)
+    }
+
     /// Opens the archive, or starts one.
     pub(crate) fn create(copies: Arc<Copies>, cluster: ClusterId) -> Result<Self> {
         Self::on(copies.clone(), cluster)?;
@@ -92,12 +101,16 @@ impl Archive {
     }
 
     fn on(copies: Arc<Copies>, cluster: ClusterId) -> Result<Self> {
+        Self::on_skipping(copies, cluster, false)
+    }
+
+    fn on_skipping(copies: Arc<Copies>, cluster: ClusterId, may_skip: bool) -> Result<Self> {
         let mut archive = Self {
             copies,
             cluster,
             timeline: Timeline::default(),
             is_timeline_named: false,
-            may_skip: false,
+            may_skip,
         };
         for name in archive.list(CLUSTER)?.objects.keys() {
             let (found, own) = (&name[CLUSTER.len() + 1..], cluster.0.to_string());

@@ -69,6 +69,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let details = details.read()?;
     let session = connection.open(FIRST_MEMBER, json)?;
     let payer = if is_payee { to } else { session.client.identity().member };
+    super::returns::present_if_old(&session, payer, payment_id).await;
     let operation = Operation::from(Notice { to, payer, payment_id, kind, reason });
     numbering.submit(&session, operation.with_details(details)).await?.report_as(
         "notified",

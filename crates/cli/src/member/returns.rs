@@ -9,7 +9,7 @@ use kestrel_types::{AccountId, Amount, MemberId, Operation, PaymentId, Reason};
 use super::{
     details::DetailsArgs,
     number::Numbering,
-    session::{Connection, FIRST_MEMBER},
+    session::{Connection, FIRST_MEMBER, Session},
 };
 use crate::output::note;
 
@@ -91,10 +91,23 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             Err(error) => return numbering.give_up(&session, error),
         },
     };
+    present_if_old(&session, received.payer, id).await;
     let mut returned = received.returning(amount.unwrap_or(received.amount), reason);
     returned.transfer.reference = reference.filter(|text| !text.is_empty());
     numbering
         .submit(&session, Operation::from(returned).with_details(details))
         .await?
         .report(&session, &[])
+}
+
+/// Has an observer prove a payment to the voters, in case it is past retention. If that fails, the request that follows
+/// says what is wrong.
+pub(super) async fn present_if_old(session: &Session, payer: MemberId, id: PaymentId) {
+    if session.prefers_observers {
+        let presented =
+            session.wait("the payment's receipt", session.client.present_payment(payer, id));
+        if let Err(error) = presented.await {
+            note(format_args!("no receipt of the payment was presented: {error}"));
+        }
+    }
 }

@@ -107,6 +107,7 @@ impl Connection {
         Ok(Session {
             client,
             json,
+            prefers_observers: self.prefer_observers,
             revocations,
             identified: RefCell::new(vec![own]),
             stop: OnceCell::new(),
@@ -173,6 +174,7 @@ pub(crate) fn read_key(path: &Path) -> Result<MemberKey> {
 pub(crate) struct Session {
     pub(crate) client: Client,
     pub(super) json: bool,
+    pub(super) prefers_observers: bool,
     revocations: Revocations,
     /// Its own key, which can ask nothing once it is revoked, and then the others that it is about to revoke.
     identified: RefCell<Vec<ExactKey>>,

@@ -8,6 +8,7 @@ mod days;
 mod export;
 mod floor;
 mod following;
+mod old_payments;
 mod reading;
 mod s3;
 mod scrub;

@@ -39,8 +39,8 @@ use crate::{
 
 /// Every gRPC route.
 ///
-/// A unary call's message is read before its handler can check the key. So only the two calls that
-/// carry batches may be large, and both check the key before they read.
+/// A unary call's message is read before its handler can check the key. So only the calls that
+/// carry batches or a receipt may be large, and they check the key before they read.
 pub(crate) fn routes(service: &Arc<Service>) -> Router {
     let grpc = Grpc(service.clone());
     let ledger = |bytes| LedgerServer::new(grpc.clone()).max_decoding_message_size(bytes);
@@ -62,6 +62,7 @@ pub(crate) fn routes(service: &Arc<Service>) -> Router {
     Router::new()
         .route("/kestrel.v1.Ledger/Submit", any(submit_stream).with_state(grpc.clone()))
         .route("/kestrel.v1.Ledger/SubmitBatch", reserved(BATCH_BYTES_MAX))
+        .route("/kestrel.v1.Ledger/PresentReceipt", reserved(BATCH_BYTES_MAX))
         .route("/kestrel.v1.Ledger/SubmitTransfer", reserved(CALL_BYTES_MAX))
         .route_service("/kestrel.v1.Ledger/{call}", ledger(CALL_BYTES_MAX))
         .route_service(&path_of(&operator), operator)
@@ -216,6 +217,7 @@ serve! {
         get_receipt(GetReceiptRequest) -> Receipt;
         get_balance_proof(GetBalanceProofRequest) -> BalanceProof;
         get_statement(GetStatementRequest) -> GetStatementResponse;
+        present_receipt(PresentReceiptRequest) -> PresentReceiptResponse;
         read_feed(FeedRequest) -> FeedPage;
     }
 

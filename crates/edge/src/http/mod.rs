@@ -59,6 +59,7 @@ fn endpoints() -> Vec<Endpoint> {
         GET  "/v1/clients/{client}/requests/{seq}"  GetRequest       get_request;
         GET  "/v1/payments"                         FindPayments     find_payments;
         GET  "/v1/receipts/{height}/{index}"        GetReceipt       get_receipt;
+        POST "/v1/receipts"                         PresentReceipt   present_receipt;
         GET  "/v1/header"                           GetHeader        get_header;
         GET  "/v1/feed"                             ReadFeed         read_feed;
         GET  "/v1/operator/log"                     ReadLog          read_log;

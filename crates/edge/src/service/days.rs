@@ -63,7 +63,7 @@ impl Service {
         last: LastClose,
         read: impl Fn(&ClosedDay) -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let find = move |history: &History| history.closed_day(date, last, read);
+        let find = move |history: &History| history.closed_day_reaching_back(date, last, read);
         self.look_up(key, last.height, find).await?.ok_or_else(|| not_closed(last))
     }
 }

@@ -141,7 +141,10 @@ impl Service {
             return Err(not_found("request"));
         }
         let _turn = self.budgets.of(caller.0).receipts.charge(0).await;
-        let read = move |it: &History| Ok((it.block(height)?.executed, it.finality(height)?));
+        let read = move |it: &History| {
+            let (it, _) = it.holding(height)?;
+            Ok((it.block(height)?.executed, it.finality(height)?))
+        };
         let (block, finality) = self.look_up(key, height, read).await?;
         let found = block.body.requests().nth(index as usize);
         let sees_all = found.is_some_and(|(sender, _)| caller.may_read(sender.member));
@@ -169,7 +172,7 @@ impl Service {
         };
         let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
         let build = move |history: &History| {
-            let whole = history.receipt(&block, index, finality, signer);
+            let whole = history.holding(height)?.0.receipt(&block, index, finality, signer);
             let own = whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) });
             Ok(own.map(|own| if request.with_details() { own } else { own.without_details() }))
         };
@@ -210,7 +213,9 @@ impl Service {
             } else {
                 History::statement
             };
-            (!is_inverted).then(|| Ok((from.height, page(history, &query)?))).transpose()
+            (!is_inverted)
+                .then(|| Ok((from.height, history.statement_reaching_back(&query, page)?)))
+                .transpose()
         };
         let inverted = Invalid("the period begins after its end, or after the newest block");
         let (first, mut page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
@@ -285,20 +290,21 @@ fn period(
     newest: Height,
 ) -> Result<(Place, Height), Unavailable> {
     // The history may have grown past `newest` since the state was looked at.
-    let first_at = |time| Ok(history.height_at(Timestamp(time))?.min(newest.next()));
+    let first_at = |time| Ok(history.height_at_reaching_back(Timestamp(time))?.min(newest.next()));
     let at = |time: Option<u64>| time.map(first_at).transpose();
     let start_of = |height| Place { height, index: 0 };
     let from = request.from_height.map(Height).map(start_of).max(request.cursor.map(place_of));
     // A time that lies before that place does not count, and so need not be within the history.
     let is_earlier = |time| {
-        let header = from.and_then(|from| history.header(from.height.min(newest)).ok());
+        let height = from.map(|from| from.height.min(newest));
+        let header = height.and_then(|it| history.holding(it).ok()?.0.header(it).ok());
         header.is_some_and(|header| Timestamp(time) <= header.time)
     };
     let from = from.max(at(request.from_time_us.filter(|time| !is_earlier(*time)))?.map(start_of));
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     let through = ends.into_iter().flatten().fold(newest, Height::min);
     // A period that ends past retention must fail as too old, and not start at a later balance.
-    let earliest = history.extent().oldest.min(through.max(Height(1)));
+    let earliest = history.earliest().min(through.max(Height(1)));
     Ok((from.unwrap_or(start_of(earliest)), through))
 }
 

@@ -40,6 +40,7 @@ mod listings;
 mod live_feeds;
 mod notices;
 mod payments;
+mod present;
 mod roster;
 mod signatures;
 mod state;

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_replica::NamedSince;
 use kestrel_store::history::{Feed, FeedEvent, PaymentName, PaymentQuery};
-use kestrel_types::{Height, MemberId, MemberKey, Place, TEXT_BYTES_MAX};
+use kestrel_types::{Height, MemberId, MemberKey, Place, TEXT_BYTES_MAX, Timestamp};
 
-use super::{Service, access::View, cursor::place_of, feed, notices, turned_away};
+use super::{History, Service, access::View, cursor::place_of, feed, notices, turned_away};
 
 const PAGE_PLACES: usize = 100;
 
@@ -43,10 +43,16 @@ impl Service {
             }
             None => None,
         };
-        let since = since.unwrap_or(Height(0));
+        let mut since = since.unwrap_or(Height(0));
+        // A time from before the floor may still lie within the outline.
+        let has_outline = self.gateway.history().earliest() < self.gateway.history().oldest();
+        if let Some(time) = since_time_us.filter(|_| since == Height(0) && has_outline) {
+            let first = move |it: &History| Ok(it.height_at_reaching_back(Timestamp(time)).ok());
+            since = self.look_up(key, height, first).await?.map_or(since, Height::previous);
+        }
         let (height, wanted) = (height.max(since), start_of(since.next()));
         // Only a first page may pass over what is past retention, since only it says so.
-        let first_retained = || wanted.max(start_of(self.gateway.history().oldest()));
+        let first_retained = || wanted.max(start_of(self.gateway.history().earliest()));
         let mut from = cursor.map_or_else(first_retained, |it| place_of(it).max(wanted));
 
         let (reader, payer) = (key.identity.member, payer.map(MemberId));
@@ -56,7 +62,12 @@ impl Service {
             let (reference, next) = (reference.clone(), page.next);
             let part = self.look_up(key, height, move |history| {
                 let name = id.map_or(PaymentName::Reference(&reference), PaymentName::Id);
-                history.find_payments(PaymentQuery { reader, name, payer, from: next })
+                history.find_payments_reaching_back(PaymentQuery {
+                    reader,
+                    name,
+                    payer,
+                    from: next,
+                })
             });
             let mut part = match part.await {
                 // The floor has risen meanwhile.

@@ -39,6 +39,10 @@ pub(super) struct Shared<D> {
     pub(super) live: Live,
     pub(super) newest_event: Mutex<Height>,
     pub(super) copy_progress: Mutex<CopyProgress>,
+    pub(super) presented: Mutex<super::query::presented::Presented>,
+    /// Where the blocks are, if this is an outline.
+    pub(super) source: std::sync::OnceLock<std::sync::Arc<dyn super::BlockSource>>,
+    pub(super) outline: RwLock<super::outline::Attached<D>>,
 }
 
 impl<D> Shared<D> {
@@ -51,6 +55,9 @@ impl<D> Shared<D> {
             has_damaged_ids: AtomicBool::new(false),
             feed_cache: RwLock::default(),
             skims: Mutex::default(),
+            presented: Mutex::default(),
+            source: Default::default(),
+            outline: RwLock::new(super::outline::Attached::None),
             options,
             live,
             newest_event,

@@ -151,8 +151,14 @@ pub(crate) struct Storage {
     pub(crate) snapshot_interval_blocks: Option<NonZeroU64>,
     pub(crate) retention_mib: Option<NonZeroU64>,
     pub(crate) retention_days: Option<NonZeroU64>,
+    archive: Vec<String>,
+    archive_days: Option<NonZeroU64>,
+    archive_index_dir: Option<PathBuf>,
     pub(crate) payment_id_filter_mib: Option<std::num::NonZeroU32>,
 }
+
+/// A day more than a payment can be returned for.
+const ARCHIVE_DAYS: u64 = 91;
 
 /// What an operator may have reason to tune.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -263,6 +269,10 @@ impl Config {
             let problem = format!("a cluster of {replicas} has no replica {}", self.id);
             return fail("id", problem, "count from 0");
         }
+        if !self.storage.archive.is_empty() && !self.is_observer() {
+            let problem = "only an observer answers from the archive".into();
+            return fail("storage.archive", problem, "remove the setting, and add an observer");
+        }
         if self.peers.len() != replicas {
             let problem = format!("it has {} addresses for {replicas} replicas", self.peers.len());
             return fail("peers", problem, "list one for each replica, this one included");
@@ -332,6 +342,20 @@ impl Config {
 
     pub(crate) fn is_observer(&self) -> bool {
         self.observer.is_some()
+    }
+
+    /// The copies of the archive that it answers from, how far back, and the directory for their index.
+    pub fn archive(&self) -> Option<(Vec<String>, std::time::Duration, PathBuf)> {
+        let Storage { archive, archive_days, archive_index_dir, .. } = &self.storage;
+        let located = |name: &String| match name.contains("://") {
+            true => name.clone(),
+            false => self.home.join(name).to_string_lossy().into_owned(),
+        };
+        let days = archive_days.map_or(ARCHIVE_DAYS, NonZeroU64::get).min(u32::MAX.into());
+        let period = std::time::Duration::from_hours(24 * days);
+        let parent = self.home.join(archive_index_dir.as_deref().unwrap_or(Path::new(".")));
+        (!archive.is_empty())
+            .then(|| (archive.iter().map(located).collect(), period, parent.join("archive-index")))
     }
 
     pub(crate) fn peer_addresses(&self) -> PeerAddresses {

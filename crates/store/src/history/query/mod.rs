@@ -11,6 +11,8 @@ pub(super) mod movement;
 mod originals;
 pub(super) mod page;
 pub(super) mod payments;
+pub(super) mod presented;
+mod reaching_back;
 pub(super) mod reader;
 pub(super) mod statement;
 pub(super) mod visit;

@@ -15,10 +15,16 @@ impl<D: Disk> Finder<'_, D> {
         sender: MemberId,
         operation: &Operation,
     ) -> Result<Option<Original>, Unavailable> {
-        match operation.inner() {
+        let found = match operation.inner() {
             Operation::Return(sent) => self.find_original(sender, sent),
             Operation::Notify(sent) => self.find_subject(sender, sent),
             _ => Ok(None),
+        };
+        match found {
+            Err(expired @ Unavailable::Expired { .. }) => {
+                self.visit.shared.presented.lock().find(sender, operation).map(Some).ok_or(expired)
+            }
+            found => found,
         }
     }
 

@@ -133,7 +133,7 @@ impl<D: Disk> HistoryReader<D> {
     pub fn header(&self, height: Height) -> Result<Header, Unavailable> {
         self.require_retained(height)?;
         let tip = self.shared.catalog.read().tip.filter(|tip| tip.height == height);
-        tip.map_or_else(|| Ok(self.visit().stored(height)?.header), Ok)
+        tip.map_or_else(|| Ok(self.visit().on_disk(height)?.header), Ok)
     }
 
     /// The proof that the header at this height is final.
@@ -193,7 +193,7 @@ impl<D: Disk> HistoryReader<D> {
         let mut visit = self.visit();
         while low < high {
             let middle = Height(low.0.midpoint(high.0));
-            if visit.stored(middle)?.header.time < time {
+            if visit.on_disk(middle)?.header.time < time {
                 low = middle.next();
             } else {
                 high = middle;

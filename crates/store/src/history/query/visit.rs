@@ -389,6 +389,11 @@ impl<'a, D: Disk> Visit<'a, D> {
         &mut self,
         height: Height,
     ) -> Result<StoredBlock, Unavailable> {
+        self.shared.whole(self.on_disk(height)?)
+    }
+
+    /// Of an outline's block this is little more than the header.
+    pub(super) fn on_disk(&mut self, height: Height) -> Result<StoredBlock, Unavailable> {
         let catalog = self.shared.catalog.read();
         let segment = catalog.segment(height)?;
         let summary @ Summary { serial, .. } = segment.summary;

@@ -35,6 +35,11 @@ impl StoredBlock {
         }
     }
 
+    /// What an outline stores in place of a block.
+    pub(in crate::history) fn outlined(header: Header, address: Bytes) -> Self {
+        Self { header, certificate: None, bytes: address, results: Bytes::new() }
+    }
+
     /// The block as it was ordered.
     pub fn block(&self) -> Block {
         Block { id: self.header.id(), bytes: self.bytes.clone() }

@@ -1,0 +1,90 @@
+//! Reads that begin below the floor, in the [outline](crate::history::Outline). A page ends at the floor at the latest.
+
+use kestrel_types::{BusinessDate, ClosedDay, Height, LastClose, Place};
+
+use super::{
+    page::Feed,
+    payments::PaymentQuery,
+    statement::{Statement, StatementQuery},
+};
+use crate::{
+    Disk,
+    history::{HistoryReader, Unavailable},
+};
+
+fn start_of(height: Height) -> Place {
+    Place { height, index: 0 }
+}
+
+impl<D: Disk> HistoryReader<D> {
+    /// One page of a statement, which `read` makes.
+    pub fn statement_reaching_back(
+        &self,
+        query: &StatementQuery,
+        read: impl Fn(&Self, &StatementQuery) -> Result<Statement, Unavailable>,
+    ) -> Result<Statement, Unavailable> {
+        self.despite_rising_floor(|| {
+            let (outline, last) = self.holding(query.from.height.max(Height(1)))?;
+            if last >= query.known.0 {
+                return read(&outline, query);
+            }
+            // An empty period that begins at the floor has the balance there.
+            let at_floor = StatementQuery { from: start_of(last.next()), through: last, ..*query };
+            let known = (last, self.statement(&at_floor)?.opening);
+            let mut page = read(&outline, &StatementQuery { known, ..*query })?;
+            page.next = page.next.or((query.through > last).then_some(at_floor.from));
+            Ok(page)
+        })
+    }
+
+    /// As [`find_payments`](Self::find_payments).
+    pub fn find_payments_reaching_back(
+        &self,
+        query: PaymentQuery<'_>,
+    ) -> Result<Feed, Unavailable> {
+        self.despite_rising_floor(|| {
+            let (history, last) = self.holding(query.from.height.max(Height(1)))?;
+            let mut page = history.find_payments(query)?;
+            if page.next.height > last {
+                page.entries.retain(|it| it.place.height <= last);
+                page.events.retain(|it| it.height <= last);
+                (page.next, page.more) = (start_of(last.next()), true);
+            }
+            Ok(page)
+        })
+    }
+
+    /// As [`closed_day`](Self::closed_day).
+    pub fn closed_day_reaching_back<T>(
+        &self,
+        date: BusinessDate,
+        last: LastClose,
+        read: impl Fn(&ClosedDay) -> T,
+    ) -> Result<Option<T>, Unavailable> {
+        match self.closed_day(date, last, &read) {
+            Err(Unavailable::Expired { oldest }) if self.earliest() < oldest => {
+                let (outline, through) = self.holding(oldest.previous())?;
+                outline.closed_day(
+                    date,
+                    LastClose { height: last.height.min(through), ..last },
+                    read,
+                )
+            }
+            found => found,
+        }
+    }
+
+    /// What the floor passes during a read is then in the outline, and is not too old.
+    fn despite_rising_floor<T>(
+        &self,
+        read: impl Fn() -> Result<T, Unavailable>,
+    ) -> Result<T, Unavailable> {
+        let floor = self.oldest();
+        read().map_err(|why| match why {
+            Unavailable::Expired { oldest } if oldest > floor && self.earliest() < oldest => {
+                Unavailable::Missing(floor)
+            }
+            other => other,
+        })
+    }
+}
