@@ -73,10 +73,15 @@ impl CpuBudget {
         in_turns(future, || self.turn(), |turn, poll| turn.run(poll)).await
     }
 
-    /// Comes at once while the budget is out of debt.
-    pub async fn turn(&self) -> Turn<'_> {
+    /// Whether it is out of debt and nobody waits for it, so that work may run now.
+    pub fn is_free(&self) -> bool {
         let is_solvent = !self.was_in_debt.load(Relaxed) || self.debt().is_zero();
-        if is_solvent && self.queued.load(Relaxed) == 0 {
+        is_solvent && self.queued.load(Relaxed) == 0
+    }
+
+    /// Comes at once while the budget [is free](Self::is_free).
+    pub async fn turn(&self) -> Turn<'_> {
+        if self.is_free() {
             return Turn { budget: self, place: None, was_throttled: false };
         }
         self.exclusive_turn().await
@@ -186,9 +191,24 @@ impl Stopwatch {
         Self { started, thread_time: reading.1 }
     }
 
+    /// When it was started, or last [lapped](Self::lap).
+    pub fn started(&self) -> Instant {
+        self.started
+    }
+
+    /// The CPU time since the start, and starts anew. It reads the wall clock once.
+    pub fn lap(&mut self) -> Duration {
+        let last = std::mem::replace(self, Self::start());
+        last.cpu_time_within(self.started - last.started)
+    }
+
     /// Since the start.
     pub fn cpu_time(&self) -> Duration {
-        match self.started.elapsed() {
+        self.cpu_time_within(self.started.elapsed())
+    }
+
+    fn cpu_time_within(&self, elapsed: Duration) -> Duration {
+        match elapsed {
             short if short < PREEMPTION_MIN => short,
             long => long.min(thread_time() - self.thread_time),
         }

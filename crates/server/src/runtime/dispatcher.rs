@@ -13,7 +13,9 @@ use kestrel_edge::tokens::RecentTokens;
 use kestrel_edge::{admission::SharedAdmission, lockout::MemberLockout};
 use kestrel_net::{beat::Parcels, mailbox::Mailbox};
 use kestrel_net::{clock::ProcessClock, suspension::SuspensionWatch};
-use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, ResolveWork, SnapshotWork, Work};
+use kestrel_node::{
+    ArchiveWork, ExecutionWork, IdSearch, LogWork, ResolveWork, SnapshotWork, Work,
+};
 use kestrel_replica::{Event, ExecutionJob, LogJob, Notice, Standing, Status};
 use kestrel_types::Height;
 use parking_lot::Mutex;
@@ -43,6 +45,7 @@ pub(crate) struct Dispatcher {
     pub(crate) log: Mailbox<LogWork>,
     pub(crate) execution: Mailbox<ExecutionWork>,
     pub(crate) archive: Mailbox<ArchiveWork>,
+    pub(crate) prober: Mailbox<Box<IdSearch>>,
     pub(crate) resolver: Mailbox<ResolveWork>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(super) block_cost: Mutex<BlockCost>,
@@ -84,6 +87,7 @@ impl Dispatcher {
             log: Mailbox::default(),
             execution: Mailbox::default(),
             archive: Mailbox::default(),
+            prober: Mailbox::default(),
             resolver: Mailbox::default(),
             snapshots: Mailbox::default(),
             block_cost: Mutex::default(),
@@ -185,10 +189,12 @@ impl Dispatcher {
             self.metrics.forgeries.note(&block.executed);
             self.metrics.silences.note(&block.executed);
         }
-        resolving.into_iter().for_each(|call| self.admission.lock().on_resolving(call));
-        for reply in replies {
-            self.admission.lock().on_reply(reply.call());
-            self.calls.close(reply, &self.metrics);
+        if !resolving.is_empty() || !replies.is_empty() {
+            let mut admission = self.admission.lock();
+            resolving.into_iter().for_each(|call| admission.on_resolving(call));
+            replies.iter().for_each(|reply| admission.on_reply(reply.call()));
+            drop(admission);
+            self.calls.close_all(replies, &self.metrics);
         }
         // Last, because it makes system calls, and all the rest can go on meanwhile.
         self.peers.send(&envelopes);
