@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from typing import Any
 
 from cluster import PATIENCE_S, _ports
-from kestrel import Confirm, Hold, Linked, Offer, Release, Return, Transfer, Withdraw, jsonform, payment_id_of
+from kestrel import Confirm, Hold, Linked, Notice, Offer, Release, Return, Transfer, Withdraw, jsonform, payment_id_of
 from kestrel.model import Operation, Place
 from kestrel.v1 import ledger_pb2, operation_pb2
 
@@ -62,6 +62,8 @@ def make_history(live: Live) -> list[Place]:
         decisions += [payer.pay(payment_id_of(name), Offer(PAYMENT, HOUR_MS)) for name in ("yes", "no", "open")]
         decisions += [payee.accept(1, payment_id_of("yes")), payee.reject(1, payment_id_of("no"), "AC04")]
         decisions += [payee.pay(payment_id_of("back"), Return(back, 1, str(payment_id_of("yes")), "AC04"))]
+        recall = Notice(2, 1, payment_id_of("yes"), "recall", "DUPL", b"twice")
+        decisions += [payer.pay(payment_id_of("recall"), recall)]
         decisions += [operator.submit(1, seq, operation_pb2.Admin(**it)) for seq, it in enumerate(commands, 1)]
     assert [it.refusal for it in decisions if it.refusal] == ["insufficient_funds"]
     return [it.place for it in decisions]
@@ -118,6 +120,8 @@ def prepare(live: Live) -> list[Call]:
         Call("GetHold", {"id": "1"}),
         Call("GetClient", {"client": "1", "even_if_retired": True}),
         Call("FindPayments", {"payment_id": str(payment_id_of("yes"))}),
+        Call("FindPayments", {"payment_id": str(payment_id_of("yes")), "with_notices": True}, 2),
+        *(Call("ReadFeed", start | {"with_notices": True}, member) for member in (1, 2)),
         Call("FindPayments", {"reference": "none"}),
         Call("ReadLog", {"from_height": "1"}, 0),
         Call("ListBalances", {"cursor": "0"}, 0),

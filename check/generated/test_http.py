@@ -108,6 +108,13 @@ def proxy(live: Live, calls: list[Call], request: pytest.FixtureRequest) -> Iter
 def test_a_client_keeps_all_of_every_answer(proxy: Proxy, reader: str) -> None:
     kept = read(READERS[reader], [proxy.describe(call) for call in proxy.calls])
     for call, answer, model in zip(proxy.calls, proxy.answers, kept, strict=True):
+        # Java's generator gives an empty list for one that was left out.
+        added = (
+            {name for name in ("notices", "closes") if name in model and name not in answer}
+            if isinstance(model, dict)
+            else set()
+        )
+        assert [model.pop(name) for name in added] == [[]] * len(added), call
         assert model == answer, call
 
 

@@ -47,7 +47,7 @@ The receipt must be of the voter's timeline. It is remembered only if it lies be
 
 ## Not measured, and what stands in the way
 
-Nothing here was timed, and it has run only on directories and a few thousand blocks. By arithmetic:
+Nothing here was timed, and it has run only on a few thousand blocks, in directories and in SeaweedFS. By arithmetic:
 
 - An outline of 90 days at 15,000 operations a second holds about 3.6 TB of indexes, at the 40 GB a day that an aged replica wrote, and 0.5 TB of headers at 170 blocks a second. Making it reads the whole period once.
 - A statement fetches its blocks one after another. At 50 ms a request, a page of 100 entries in as many blocks takes 5 s, and holds one of the observer's threads for reading. Fetching them together is the next step.

@@ -40,7 +40,7 @@ async fn expire(cluster: &Cluster, place: Place) -> Result<()> {
 }
 
 /// Waits until the observer has an outline that reaches the floor.
-async fn until_it_has(cluster: &Cluster, observer: &Client, place: Place) -> Result<()> {
+pub(super) async fn until_it_has(cluster: &Cluster, observer: &Client, place: Place) -> Result<()> {
     if eventually(async || observer.receipt(place).await.ok()).await.is_none() {
         observer.receipt(place).await.with_context(|| cluster.logs())?;
     }
@@ -176,6 +176,8 @@ async fn an_observer_gives_the_answers_that_the_voters_gave_before_the_floor_ros
     forge("b");
     restart(&cluster, observer).await?;
     until_it_has(&cluster, &there, late).await?;
+    // No copy of its pack is sound any more, but a block is read by itself.
+    assert_eq!(there.receipt(accepted).await?.0, before.2);
     let options =
         kestrel_client::Options { deadline: Duration::from_secs(2), ..Default::default() };
     let impatient = cluster.client_at(0, PAYEE, options)?.pinned(observer);

@@ -132,3 +132,33 @@ async fn a_bucket_lets_the_floor_rise_and_serves_receipts_audits_and_a_restore()
     Ended::of(stranger).await?.assert_says(1, "cannot use s3://ledger/clearing");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_answers_from_a_bucket() -> Result<()> {
+    let mut cluster = Cluster::launch(spec(1)).await?;
+    let Some(server) = Server::start(&cluster.dir().join("s3")).await? else { return Ok(()) };
+    let observer = cluster.add_observer(0, None).await?;
+    cluster.kill(observer);
+    cluster.set(observer, &format!("storage.archive=[{ARCHIVE:?}]"));
+    let mut start = cluster.command("start", observer)?;
+    let settings = server.command(&cluster, "start")?;
+    start.envs(settings.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let _observer = spawn(start)?;
+
+    let follow = format!(
+        "archive --to {ARCHIVE} --store-replicates --as 0 --keep-days 0 --flush-ms 100 --snapshot-seconds 1"
+    );
+    let mut archiver = spawn(server.command(&cluster, &follow)?)?;
+    let last = pay(&cluster, 1..=30).await?[29];
+    until_too_old(&cluster, last).await?;
+    archiver.kill().await?;
+    let there = cluster.client(BANK)?.pinned(observer);
+    super::old_payments::until_it_has(&cluster, &there, last).await?;
+    let period = kestrel_client::Period { to_height: Some(last.height), ..Default::default() };
+    let statement = there.statement(PAYER, period, Freshness::Linearizable).await?;
+    assert_eq!(
+        Vec::from_iter(statement.entries.iter().map(|it| -it.change.0)),
+        Vec::from_iter(1..=30)
+    );
+    Ok(())
+}
