@@ -1,8 +1,8 @@
 //! Computes `s B - h A` from tables, by the signed multi-comb method (Hamburg, "Fast and compact
 //! elliptic-curve cryptography").
 //!
-//! An odd scalar is a sum of ±2^i, with one term for each i below 264. Write those signs in 12 *rows* of 22
-//! *columns*. Row r stands for the *tooth* 2^(22 r) P, so a column is a sum of ± each tooth. A table holds
+//! An odd scalar is a sum of ±2^i, with one term for each i below 264. Write those signs in 24 *rows* of 11
+//! *columns*. Row r stands for the *tooth* 2^(11 r) P, so a column is a sum of ± each tooth. A table holds
 //! those sums, for a block of rows at a time. It holds only the half in which the block's last tooth is
 //! positive, since the others are their negatives. The result is the sum of the columns, with a doubling
 //! between each two. `B` and `A` share those doublings.
@@ -17,14 +17,17 @@ use crate::{
     field::{Entry, Field, LANES_MAX, portable::Portable, prefetch},
 };
 
-const ROWS: usize = 12;
-const COLUMNS: usize = 22;
-/// A key has two blocks of six rows, and so 64 entries. The base point has one block, of 2,048 entries.
+const ROWS: usize = 24;
+const COLUMNS: usize = 11;
+/// A key has four blocks of six rows, and so 128 entries.
 const KEY_TEETH: usize = 6;
-/// Those three blocks each add one entry for each column.
-const BLOCKS: usize = 3;
-/// A key's table is seldom in the processor's caches, so its entries are fetched this many columns early.
-const COLUMNS_AHEAD: usize = 4;
+/// The base point has two blocks, of 2,048 entries each.
+const BASE_TEETH: usize = 12;
+const BASE_BLOCKS: usize = ROWS / BASE_TEETH;
+/// Those six blocks each add one entry for each column.
+const BLOCKS: usize = BASE_BLOCKS + ROWS / KEY_TEETH;
+/// A key's table is seldom in the processor's caches, so its entries are fetched this many additions early.
+const STEPS_AHEAD: usize = 6;
 /// The order of the base point, least significant half first.
 const ORDER: [u128; 2] = [0x14de_f9de_a2f7_9cd6_5812_631a_5cf5_d3ed, 1 << 124];
 /// The encoding of the neutral point.
@@ -56,12 +59,12 @@ impl Signs {
         }))
     }
 
-    /// Bit n of each says whether the sign in row n is positive. The spare ones make it two whole vectors.
+    /// Bit n of each says whether the sign in row n is positive. The spare ones make it a whole vector.
     #[inline(always)]
-    fn columns(&self) -> [u32; 32] {
-        let mut columns = [0; 32];
+    fn columns(&self) -> [u32; 16] {
+        let mut columns = [0; 16];
         for signs in self.0.iter().rev() {
-            for (nth, column) in (0u32..32).zip(&mut columns) {
+            for (nth, column) in (0u32..16).zip(&mut columns) {
                 *column = *column << 1 | signs >> nth & 1;
             }
         }
@@ -100,9 +103,10 @@ struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    /// Has a lane add the sum of a block's teeth, with the signs in the low bits of `signs`.
+    /// Has a lane add the sum of the teeth of a table's `nth` block, with their signs in this column.
     #[inline(always)]
-    fn choose<const TEETH: usize>(&mut self, lane: usize, block: &'a [Entry], signs: u32) {
+    fn choose<const TEETH: usize>(&mut self, lane: usize, (table, nth): (&'a Table, usize), column: u32) {
+        let (block, signs) = (&table[nth << (TEETH - 1)..], column >> (nth * TEETH));
         let is_negative = !signs >> (TEETH - 1) & 1;
         let index = (signs ^ is_negative.wrapping_neg()) & ((1 << (TEETH - 1)) - 1);
         self.entries[lane] = &block[index as usize];
@@ -115,56 +119,69 @@ impl<'a> Step<'a> {
     }
 }
 
+/// The additions of one group of equations, in order: those of the highest column first.
+type Plan<'a> = [Step<'a>; COLUMNS * BLOCKS];
+
+/// Each equation takes `spread` lanes, which share its blocks. An idle lane computes some multiple of the base
+/// point, which nobody reads.
+#[inline(always)]
+fn fill_plan<'a>(plan: &mut Plan<'a>, base: &'a Table, group: &[Equation<'a>], spread: usize) {
+    plan.iter_mut().for_each(|step| step.negative = 0);
+    let places: [_; BLOCKS] = std::array::from_fn(|block| (block / spread, block % spread));
+    for (nth, Equation { table, h, s }) in group.iter().enumerate() {
+        let (h, s) = (h.columns(), s.columns());
+        for (column, steps) in (0..COLUMNS).rev().zip(plan.chunks_exact_mut(BLOCKS / spread)) {
+            for (block, (step, lane)) in places.into_iter().enumerate() {
+                let (step, lane) = (&mut steps[step], nth * spread + lane);
+                match block.checked_sub(BASE_BLOCKS) {
+                    None => step.choose::<BASE_TEETH>(lane, (base, block), s[column]),
+                    // Inverting every sign negates `h`.
+                    Some(block) => step.choose::<KEY_TEETH>(lane, (table, block), !h[column]),
+                }
+            }
+        }
+    }
+}
+
 /// The encoding of each equation's `s B - h A`.
 #[inline(always)]
 pub(crate) fn solve<F: Field>(f: F, base: &Table, equations: &[Equation<'_>]) -> Vec<[u8; 32]> {
-    // Where lanes would be idle, each block gets one of its own. That halves the work for a lone signature.
-    let is_spread = equations.len() * BLOCKS <= F::LANES;
-    let steps_per_column = if is_spread { 1 } else { BLOCKS };
+    // Where lanes would be idle, an equation takes several. A lone signature then takes a third of the time.
+    let spread = [6, 3, 2].into_iter().find(|it| it * equations.len() <= F::LANES).unwrap_or(1);
+    let steps_per_column = BLOCKS / spread;
     let mut points = Vec::with_capacity(equations.len().div_ceil(F::LANES));
-    for group in equations.chunks(F::LANES) {
-        // An idle lane computes some multiple of the base point, which nobody reads.
-        let mut plan = [[Step { entries: [&base[0]; LANES_MAX], negative: 0 }; BLOCKS]; COLUMNS];
-        for (nth, Equation { table, h, s }) in group.iter().enumerate() {
-            let (low, high) = table.split_at(1 << (KEY_TEETH - 1));
-            let (h, s) = (h.columns(), s.columns());
-            let (steps, lanes) = match is_spread {
-                true => ([0; BLOCKS], [0, 1, 2].map(|block| BLOCKS * nth + block)),
-                false => ([0, 1, 2], [nth; BLOCKS]),
-            };
-            for (column, planned) in plan.iter_mut().enumerate() {
-                planned[steps[0]].choose::<ROWS>(lanes[0], base, s[column]);
-                // Inverting every sign negates `h`.
-                planned[steps[1]].choose::<KEY_TEETH>(lanes[1], low, !h[column]);
-                planned[steps[2]].choose::<KEY_TEETH>(lanes[2], high, !h[column] >> KEY_TEETH);
-            }
-        }
-        plan[COLUMNS - COLUMNS_AHEAD..].iter().flatten().for_each(Step::prefetch::<F>);
+    let mut plans = [[Step { entries: [&base[0]; LANES_MAX], negative: 0 }; COLUMNS * BLOCKS]; 2];
+    let [mut plan, mut next] = plans.each_mut();
+    let mut groups = equations.chunks(F::LANES);
+    fill_plan(plan, base, groups.next().unwrap_or_default(), spread);
+    plan[..STEPS_AHEAD].iter().for_each(Step::prefetch::<F>);
+    for following in groups.chain([&[][..]]) {
+        fill_plan(next, base, following, 1);
         let mut sum = Point::neutral(f);
-        for (column, steps) in plan.iter().enumerate().rev() {
-            let later = &plan[column.saturating_sub(COLUMNS_AHEAD)];
-            for nth in 0..steps_per_column {
-                later[nth].prefetch::<F>();
-                sum = sum.add_entry(f, f.gather(&steps[nth].entries), steps[nth].negative);
-            }
+        for (column, steps) in plan.chunks_exact(steps_per_column).take(COLUMNS).enumerate() {
             if column > 0 {
                 sum = sum.double(f);
             }
+            for (step, later) in steps.iter().zip(column * steps_per_column + STEPS_AHEAD..) {
+                plan.get(later).unwrap_or_else(|| &next[later - plan.len()]).prefetch::<F>();
+                sum = sum.add_entry(f, f.gather(&step.entries), step.negative);
+            }
         }
         points.push(sum);
+        std::mem::swap(&mut plan, &mut next);
     }
-    if let (true, [point]) = (is_spread, &points[..]) {
-        return add_blocks(&point.unpack(f)[..equations.len() * BLOCKS]);
+    if spread > 1 {
+        return add_lanes(&points[0].unpack(f)[..equations.len() * spread], spread);
     }
     let mut encoded = curve::encode_all(f, &points);
     encoded.truncate(equations.len());
     encoded
 }
 
-fn add_blocks(lanes: &[Point<Portable>]) -> Vec<[u8; 32]> {
+fn add_lanes(lanes: &[Point<Portable>], spread: usize) -> Vec<[u8; 32]> {
     let add =
         |sum: Point<Portable>, next: Point<Portable>| sum.add(Portable, &next.addend(Portable), 0);
-    let sums = lanes.chunks(BLOCKS).filter_map(|blocks| blocks.iter().copied().reduce(add));
+    let sums = lanes.chunks(spread).filter_map(|parts| parts.iter().copied().reduce(add));
     curve::encode_all(Portable, &Vec::from_iter(sums))
 }
 
@@ -179,7 +196,7 @@ pub(crate) fn key_table<F: Field>(f: F, base: &Table, key: &[u8; 32]) -> Option<
 }
 
 pub(crate) fn base_table<F: Field>(f: F) -> Arc<Table> {
-    table(f, ED25519_BASEPOINT_COMPRESSED.as_bytes(), ROWS).expect("the base point is on the curve")
+    table(f, ED25519_BASEPOINT_COMPRESSED.as_bytes(), BASE_TEETH).expect("the base point is on the curve")
 }
 
 #[inline(always)]

@@ -1,6 +1,6 @@
 //! Ed25519 verification for keys that sign again and again.
 //!
-//! Each key gets a [table](comb) of its multiples, with which a signature is checked by itself in 87 point
+//! Each key gets a [table](comb) of its multiples, with which a signature is checked by itself in 76 point
 //! operations. Eight signatures take them together with AVX-512 IFMA, and four with AVX2.
 //!
 //! The tables are only a shortcut to "valid". They accept exactly what `verify_strict` of ed25519-dalek accepts
@@ -26,7 +26,7 @@ use ed25519_dalek::Signature;
 pub use self::engine::Engine;
 use self::{cache::Cache, comb::Equation};
 
-/// The most keys that have tables at one time. Each takes 8 KiB, so all take 256 MiB.
+/// The most keys that have tables at one time. Each takes 16 KiB, so all take 512 MiB.
 const TABLES_MAX: usize = 1 << 15;
 
 /// One signature to check.
