@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    hint::black_box,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -49,7 +50,10 @@ impl Cache {
         keys: impl Iterator<Item = &'a [u8; 32]> + Clone,
     ) -> Vec<Option<Arc<Table>>> {
         let contents = self.contents.read();
-        let mut tables = Vec::from_iter(keys.clone().map(|key| contents.tables.get(key).cloned()));
+        let found = Vec::from_iter(keys.clone().map(|key| contents.tables.get(key)));
+        // No miss of the cache overlaps an atomic increment, so the counts are first read all together.
+        black_box(found.iter().flatten().map(|table| Arc::strong_count(table)).max());
+        let mut tables = Vec::from_iter(found.into_iter().map(|table| table.cloned()));
         drop(contents);
         for (table, key) in tables.iter_mut().zip(keys).filter(|(table, _)| table.is_none()) {
             let built_since = self.contents.read().tables.get(key).cloned();

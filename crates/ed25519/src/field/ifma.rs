@@ -88,23 +88,29 @@ impl Field for Ifma {
     fn mul(self, Factor(a): Factor, Factor(b): Factor) -> Term {
         // SAFETY: see `Ifma`.
         unsafe {
-            let [mut low, mut high] = [[_mm512_setzero_si512(); 10]; 2];
+            let mut columns = [_mm512_setzero_si512(); 10];
             for i in 0..5 {
                 for j in 0..5 {
-                    low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], b[j]);
-                    high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], b[j]);
+                    columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], a[i], b[j]);
                 }
             }
             // A high half begins at bit 52 and a limb has 51, so it counts twice. A column has at most five
             // halves of each kind, and so is below 15 * 2^52.
-            for k in 0..10 {
-                low[k] = _mm512_add_epi64(low[k], _mm512_add_epi64(high[k], high[k]));
+            for column in &mut columns {
+                *column = _mm512_add_epi64(*column, *column);
             }
-            // 2^255 is 19, and twenty columns are below 2^61.
+            for i in 0..5 {
+                for j in 0..5 {
+                    columns[i + j] = _mm512_madd52lo_epu64(columns[i + j], a[i], b[j]);
+                }
+            }
+            // 2^255 is 19, and twenty columns are below 2^61. The compiler would turn a shift into a
+            // multiplication, which takes Intel's one port for IFMA three times. A column's top bits are zero.
             let mut out = a;
             for k in 0..5 {
-                out[k] =
-                    _mm512_add_epi64(low[k], _mm512_mullo_epi64(low[k + 5], _mm512_set1_epi64(19)));
+                let (own, wrapped) = (columns[k], columns[k + 5]);
+                let thrice = _mm512_add_epi64(wrapped, _mm512_add_epi64(wrapped, wrapped));
+                out[k] = _mm512_add_epi64(_mm512_add_epi64(own, thrice), _mm512_rol_epi64::<4>(wrapped));
             }
             Term(out)
         }
