@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 
 use crate::{
     Signed,
@@ -83,13 +83,13 @@ pub(crate) struct Equation<'a> {
 impl<'a> Equation<'a> {
     /// `None` if the strict rule rejects the signature whatever the equation says. The only point of small order
     /// that the equation can give is the neutral one.
-    pub(crate) fn new(table: &'a Table, signed: &Signed<'_>) -> Option<Self> {
+    pub(crate) fn new(table: &'a Table, signed: &Signed<'_>, hash: &[u8; 64]) -> Option<Self> {
         let s = signed.signature.s_bytes();
         // The order is just over 2^252, so the first test settles nearly every honest signature.
         let is_reduced = s[31] < 0x10 || signed.s().is_some();
         (is_reduced && *signed.signature.r_bytes() != NEUTRAL).then(|| Self {
             table,
-            h: Signs::new(signed.h().as_bytes()),
+            h: Signs::new(Scalar::from_bytes_mod_order_wide(hash).as_bytes()),
             s: Signs::new(s),
         })
     }

@@ -16,6 +16,7 @@ pub mod differential;
 mod engine;
 mod field;
 mod library;
+mod sha;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,7 @@ use std::sync::LazyLock;
 
 use ed25519_dalek::Signature;
 
-pub use self::engine::Engine;
+pub use self::{engine::Engine, sha::sha256_each};
 use self::{cache::Cache, comb::Equation};
 
 /// The most keys that have tables at one time. Each takes 16 KiB, so all take 512 MiB.
@@ -93,8 +94,9 @@ impl Verifier {
         let tables = self.tables.get(self.engine, all.iter().map(|it| it.key));
         let (mut positions, mut equations) =
             (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
-        for (position, (signed, table)) in all.iter().zip(&tables).enumerate() {
-            if let Some(equation) = table.as_ref().and_then(|it| Equation::new(it, signed)) {
+        let hashes = sha::sha512_each(&Vec::from_iter(all.iter().map(Signed::hashed_parts)));
+        for (position, ((signed, table), hash)) in all.iter().zip(&tables).zip(&hashes).enumerate() {
+            if let Some(equation) = table.as_ref().and_then(|it| Equation::new(it, signed, hash)) {
                 positions.push(position);
                 equations.push(equation);
             }

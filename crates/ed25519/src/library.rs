@@ -23,9 +23,14 @@ fn residue(signed: &Signed<'_>) -> Option<EdwardsPoint> {
 }
 
 impl Signed<'_> {
+    /// What `h` is the SHA-512 of.
+    pub(crate) fn hashed_parts(&self) -> [&[u8]; 3] {
+        [self.signature.r_bytes(), self.key, self.message]
+    }
+
     pub(crate) fn h(&self) -> Scalar {
-        let hash = Sha512::new_with_prefix(self.signature.r_bytes()).chain_update(self.key);
-        Scalar::from_bytes_mod_order_wide(&hash.chain_update(self.message).finalize().into())
+        let hash = self.hashed_parts().into_iter().fold(Sha512::new(), Digest::chain_update);
+        Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
     }
 
     /// `None` unless it is below the order of the group.

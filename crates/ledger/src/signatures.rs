@@ -104,22 +104,19 @@ impl Signers {
     }
 
     fn verdicts(&self, batches: &[(&Batch, Option<Signer>)]) -> Vec<Verdict> {
-        let mut checks = Vec::with_capacity(batches.len());
-        for (position, (batch, signer)) in batches.iter().enumerate() {
-            if let (Some(signer), Some(signed)) = (signer, &batch.annex.signature) {
-                let message = batch.signed_message(self.cluster, signer.salt, signed.expires);
-                checks.push((position, signer, message, &signed.signature));
-            }
-        }
-        let signed = Vec::from_iter(checks.iter().map(|(_, signer, message, signature)| Signed {
+        let checks = Vec::from_iter(batches.iter().enumerate().filter_map(|(position, (batch, signer))| {
+            Some((position, *batch, signer.as_ref()?, &**batch.annex.signature.as_ref()?))
+        }));
+        let hashed = checks.iter().map(|(_, batch, signer, signed)| (*batch, signer.salt, signed.expires));
+        let messages = Batch::signed_messages(self.cluster, &Vec::from_iter(hashed));
+        let signed = checks.iter().zip(&messages).map(|((.., signer, signed), message)| Signed {
             key: &signer.key,
             message,
-            signature,
-        }));
+            signature: &signed.signature,
+        });
+        let are_valid = Verifier::shared().verify(Rule::Zip215, &Vec::from_iter(signed));
         let mut verdicts = vec![None; batches.len()];
-        for (check, is_valid) in checks.iter().zip(Verifier::shared().verify(Rule::Zip215, &signed))
-        {
-            let &(position, signer, ..) = check;
+        for (&(position, _, signer, _), is_valid) in checks.iter().zip(are_valid) {
             verdicts[position] = Some((*signer, is_valid));
         }
         verdicts

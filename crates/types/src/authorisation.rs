@@ -114,7 +114,7 @@ impl Authorisation {
     ) -> Option<Self> {
         let (nth, (first, batch, signature)) = block.body.signed_batch_at(index)?;
         let (position, requests) = (index as usize - first, &batch.requests);
-        let (request, mut hasher) =
+        let (request, hasher) =
             (&requests[position], RequestHasher::new(credential.hash, batch.client.number));
         let legs = match request.operation.inner() {
             crate::Operation::Linked(transfers) => transfers.len(),
@@ -133,7 +133,7 @@ impl Authorisation {
             position: position as u32,
             stamp: Digest(hasher.own_stamp(request)),
             legs: (1..=legs).map(|part| Digest(hasher.stamp(request.seq, part))).collect(),
-            leaves: without(position % GROUP_LEAVES, beside.iter().map(|it| hasher.leaf(it))),
+            leaves: without(position % GROUP_LEAVES, hasher.leaves(beside)),
             groups: without(position / GROUP_LEAVES, hasher.groups(requests)),
             path: Path::of(own_leaf as u32, &tree.levels),
         })

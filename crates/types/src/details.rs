@@ -16,7 +16,7 @@ use crate::{
     Identified, Operation, RulesVersion,
     merkle::{Domain, Node},
     payment_id::decode_detailed,
-    signed::tagged,
+    signed::{hashed, write_salted},
 };
 
 /// The most bytes of details in one payment.
@@ -121,8 +121,14 @@ impl PartialEq for Detailed {
 impl Eq for Detailed {}
 
 impl Detailed {
-    fn hash(&self) -> &Node {
+    pub(crate) fn hash(&self) -> &Node {
         self.hash.get_or_init(|| Sha256::digest(&*self.details).into())
+    }
+
+    /// Works out the [`hash`](Self::hash) of each, which is faster than one by one.
+    pub(crate) fn hash_all<'a>(all: impl Iterator<Item = &'a Self> + Clone) {
+        let hashes = kestrel_ed25519::sha256_each(&Vec::from_iter(all.clone().map(|it| &*it.details)));
+        all.zip(hashes).for_each(|(detailed, hash)| _ = detailed.hash.set(hash));
     }
 
     /// What takes the place of the request's seal in its leaf.
@@ -132,7 +138,7 @@ impl Detailed {
 
     /// What takes the place of the request's stamp in the signed tree.
     pub(crate) fn salted_by_stamp(&self, stamp: &Node) -> Node {
-        tagged(6).chain_update(stamp).chain_update(self.hash()).finalize().into()
+        hashed(|to| write_salted(to, stamp, self.hash()))
     }
 }
 

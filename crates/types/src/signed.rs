@@ -14,8 +14,10 @@
 //! library. An operation is written by the same encoder as in a receipt's leaf. The tree lets a receipt
 //! show one request's signature without the rest of its batch, and the stamps blind that rest.
 
+mod many;
+
 use ed25519_dalek::Signer;
-use sha2::{Digest as _, Sha256};
+use sha2::{Digest as _, Sha256, digest::Update};
 
 use crate::{
     Batch, BatchSignature, ClientId, ClusterId, Digest, Expiry, Identity, KeyId, MemberId,
@@ -47,88 +49,150 @@ impl Scope {
         prefix: &[u8; 15],
         groups: impl IntoIterator<Item = Node>,
     ) -> SignedMessage {
+        prefixed(prefix, hashed(|to| self.write(to, groups)))
+    }
+
+    #[inline]
+    fn write(self, to: &mut impl Update, groups: impl IntoIterator<Item = Node>) {
         let Self { cluster, timeline, signer, expires } = self;
         let numbers = [timeline.0, signer.member.0, signer.key.0.into(), expires.0];
-        let mut hasher = tagged(4).chain_update(cluster.0.0);
-        hasher.update(numbers.map(u64::to_le_bytes).as_flattened());
-        groups.into_iter().for_each(|group| hasher.update(group));
-        prefixed(prefix, hasher)
+        write(to, 4, [&cluster.0.0, numbers.map(u64::to_le_bytes).as_flattened()]);
+        groups.into_iter().for_each(|group| to.update(&group));
     }
 }
 
 /// Hashes the requests of one client.
+#[derive(Clone, Copy)]
 pub(crate) struct RequestHasher {
     salt: Digest,
     client: u64,
-    buffer: Message,
 }
 
 impl RequestHasher {
     pub(crate) fn new(salt: Digest, client: u64) -> Self {
-        Self { salt, client, buffer: Message::for_one_leaf() }
+        Self { salt, client }
     }
 
     /// Part 0 is the request itself, and the others are the legs of a link.
-    pub(crate) fn stamp(&self, seq: Seq, part: usize) -> Node {
-        let numbers = [self.client, seq.0].map(u64::to_le_bytes);
-        let hasher = tagged(0).chain_update(self.salt.0).chain_update(numbers.as_flattened());
-        hasher.chain_update([part as u8]).finalize().into()
+    pub(crate) fn stamp(self, seq: Seq, part: usize) -> Node {
+        hashed(|to| self.write_stamp(to, 0, seq, &[part as u8]))
     }
 
     /// The stamp of the request itself. Requests with no number share theirs, and receipts show it. So one that
     /// salts details also depends on the payment id.
-    pub(crate) fn own_stamp(&self, Request { seq, operation }: &Request) -> Node {
-        if operation.details().is_none() {
-            return self.stamp(*seq, 0);
-        }
-        let numbers = [self.client, seq.0].map(u64::to_le_bytes);
-        let hasher = tagged(5).chain_update(self.salt.0).chain_update(numbers.as_flattened());
-        hasher.chain_update(operation.payment_id().unwrap_or_default().0).finalize().into()
+    pub(crate) fn own_stamp(self, request: &Request) -> Node {
+        hashed(|to| self.write_own_stamp(to, request))
     }
 
-    pub(crate) fn leaf(&mut self, request @ Request { seq, operation }: &Request) -> Node {
-        let mut buffer = std::mem::take(&mut self.buffer);
+    #[inline]
+    fn write_own_stamp(self, to: &mut impl Update, Request { seq, operation }: &Request) {
+        if operation.details().is_none() {
+            return self.write_stamp(to, 0, *seq, &[0]);
+        }
+        self.write_stamp(to, 5, *seq, &operation.payment_id().unwrap_or_default().0);
+    }
+
+    #[inline(always)]
+    fn write_stamp(self, to: &mut impl Update, tag: u8, seq: Seq, last: &[u8]) {
+        write(to, tag, [&self.salt.0, &self.client.to_le_bytes(), &seq.0.to_le_bytes(), last]);
+    }
+
+    /// Appends the input of a request's leaf.
+    #[inline]
+    fn write_leaf(self, to: &mut Message, stamp: &Node, Request { seq, operation }: &Request) {
+        write_leaf_head(to, stamp);
         if let Operation::Linked(transfers) = operation.inner() {
             let leg = |(nth, transfer)| signed_leg(&self.stamp(*seq, nth + 1), transfer);
-            buffer.clear().payment_id(operation.identified().map(|it| (it.id, it.created_s)));
-            buffer.link(transfers.iter().enumerate().map(leg));
+            to.payment_id(operation.identified().map(|it| (it.id, it.created_s)));
+            to.link(transfers.iter().enumerate().map(leg));
         } else {
-            buffer.clear().operation(operation);
+            to.operation(operation);
         }
-        self.buffer = buffer;
-        let stamp = self.own_stamp(request);
-        let stamp = operation.detailed().map_or(stamp, |it| it.salted_by_stamp(&stamp));
-        signed_leaf(&stamp, &self.buffer)
     }
 
-    pub(crate) fn groups(&mut self, requests: &[Request]) -> impl Iterator<Item = Node> {
-        requests.chunks(GROUP_LEAVES).map(|some| group(some.iter().map(|it| self.leaf(it))))
+    pub(crate) fn leaves(self, requests: &[Request]) -> impl Iterator<Item = Node> {
+        let (mut input, mut last) = (Message::for_one_leaf(), None::<(&Request, Node)>);
+        requests.iter().map(move |request| {
+            let shared = last.filter(|(before, _)| share_their_stamp(before, request));
+            let (_, stamp) = *last.insert(shared.unwrap_or_else(|| (request, self.own_stamp(request))));
+            let stamp = request.operation.detailed().map_or(stamp, |it| it.salted_by_stamp(&stamp));
+            self.write_leaf(input.clear(), &stamp, request);
+            Sha256::digest(&input).into()
+        })
+    }
+
+    pub(crate) fn groups(self, requests: &[Request]) -> impl Iterator<Item = Node> {
+        requests.chunks(GROUP_LEAVES).map(move |some| group(self.leaves(some)))
     }
 }
 
-pub(crate) fn prefixed(prefix: &[u8; 15], hasher: Sha256) -> SignedMessage {
+/// Whether two requests of one client surely have the same stamp.
+#[inline]
+fn share_their_stamp(first: &Request, second: &Request) -> bool {
+    first.seq == second.seq && [first, second].iter().all(|it| it.operation.details().is_none())
+}
+
+pub(crate) fn prefixed(prefix: &[u8; 15], hash: Node) -> SignedMessage {
     let mut message = [0; size_of::<SignedMessage>()];
-    let (head, hash) = message.split_at_mut(prefix.len());
+    let (head, rest) = message.split_at_mut(prefix.len());
     head.copy_from_slice(prefix);
-    hash.copy_from_slice(&hasher.finalize());
+    rest.copy_from_slice(&hash);
     message
 }
 
-pub(crate) fn tagged(tag: u8) -> Sha256 {
-    Sha256::new_with_prefix([tag])
+/// The SHA-256 of all that `write` writes.
+#[inline]
+pub(crate) fn hashed(write: impl FnOnce(&mut Sha256)) -> Node {
+    let mut hasher = Sha256::new();
+    write(&mut hasher);
+    hasher.finalize().into()
+}
+
+/// Appends the input of `S(tag, parts...)`.
+#[inline(always)]
+pub(crate) fn write<const N: usize>(to: &mut impl Update, tag: u8, parts: [&[u8]; N]) {
+    to.update(&[tag]);
+    for part in parts {
+        to.update(part);
+    }
+}
+
+#[inline]
+pub(crate) fn write_salted(to: &mut impl Update, stamp: &Node, details: &Node) {
+    write(to, 6, [stamp, details]);
+}
+
+#[inline]
+fn write_leaf_head(to: &mut impl Update, stamp: &Node) {
+    write(to, 1, [stamp]);
+}
+
+#[inline]
+fn write_group(to: &mut impl Update, leaves: impl IntoIterator<Item = Node>) {
+    write(to, 3, []);
+    leaves.into_iter().for_each(|leaf| to.update(&leaf));
 }
 
 pub(crate) fn signed_leaf(stamp: &Node, operation: &Message) -> Node {
-    tagged(1).chain_update(stamp).chain_update(operation).finalize().into()
+    hashed(|to| {
+        write_leaf_head(to, stamp);
+        Update::update(to, operation.as_ref());
+    })
 }
 
 pub(crate) fn signed_leg(stamp: &Node, transfer: &Transfer) -> Node {
-    let mut bytes = Message::for_one_leaf();
-    tagged(2).chain_update(stamp).chain_update(bytes.transfer(transfer)).finalize().into()
+    hashed(|to| write(to, 2, [stamp, Message::for_one_leaf().transfer(transfer).as_ref()]))
 }
 
 pub(crate) fn group(leaves: impl IntoIterator<Item = Node>) -> Node {
-    leaves.into_iter().fold(tagged(3), Sha256::chain_update).finalize().into()
+    hashed(|to| write_group(to, leaves))
+}
+
+impl Update for Message {
+    #[inline(always)]
+    fn update(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
 }
 
 impl Batch {
@@ -139,9 +203,12 @@ impl Batch {
         salt: Digest,
         expires: Expiry,
     ) -> SignedMessage {
-        let scope = Scope { cluster, timeline: self.timeline, signer: self.sender(), expires };
-        let mut hasher = RequestHasher::new(salt, self.client.number);
-        scope.message(BATCH_PREFIX, hasher.groups(&self.requests))
+        let hasher = RequestHasher::new(salt, self.client.number);
+        self.scope(cluster, expires).message(BATCH_PREFIX, hasher.groups(&self.requests))
+    }
+
+    fn scope(&self, cluster: ClusterId, expires: Expiry) -> Scope {
+        Scope { cluster, timeline: self.timeline, signer: self.sender(), expires }
     }
 
     /// The member and the key that it names.
@@ -181,7 +248,7 @@ impl<'a> Order<'a> {
 
     fn message_for(self, prefix: &[u8; 15], signer: Identity, salt: Digest) -> SignedMessage {
         let Self { cluster, timeline, expires, client, requests } = self;
-        let mut hasher = RequestHasher::new(salt, client);
+        let hasher = RequestHasher::new(salt, client);
         Scope { cluster, timeline, signer, expires }.message(prefix, hasher.groups(requests))
     }
 }

@@ -4,9 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, Digest, Expiry, Height, PublicKey, Signature, SignedMessage, Timestamp,
-    signed::{prefixed, tagged},
+    signed::{hashed, prefixed, write},
 };
-use sha2::Digest as _;
 
 const PREFIX: &[u8; 15] = b"kestrel grant 1";
 
@@ -64,8 +63,8 @@ impl Warrant {
             Power::Restore(height, header) => (1, height.0, header),
         };
         let numbers = [self.expires.0, kind, height].map(u64::to_le_bytes);
-        let hasher = tagged(5).chain_update(self.cluster.0.0).chain_update(numbers.as_flattened());
-        prefixed(PREFIX, hasher.chain_update(digest.0))
+        let parts = [&self.cluster.0.0[..], numbers.as_flattened(), &digest.0];
+        prefixed(PREFIX, hashed(|to| write(to, 5, parts)))
     }
 }
 
