@@ -171,18 +171,37 @@ impl Batch {
         Ok((batch, counted >> COUNT_BITS, (counted & COUNT_MAX) as usize))
     }
 
-    /// Takes a batch from the front of `bytes`, but leaves each of its requests for `take_request` to take.
-    #[inline]
+    /// Takes a batch from the front of `bytes`, but leaves its requests, with their number, for `take_requests`.
+    #[inline(always)]
     pub(crate) fn decode_around<'a>(
         bytes: &mut &'a [u8],
-        mut take_request: impl FnMut(ClientId, &mut &'a [u8]) -> Option<()>,
+        take_requests: impl FnOnce(&mut Self, usize, &mut &'a [u8]) -> Option<()>,
     ) -> Option<Self> {
         let (mut batch, flags, count) =
             Self::begin::<postcard::Error>(codec::take(bytes).ok()?).ok()?;
-        (0..count).try_for_each(|_| take_request(batch.client, bytes))?;
-        let mut rest = postcard::Deserializer::from_bytes(bytes);
-        batch.annex = rest.deserialize_tuple(usize::MAX, AnnexVisitor(flags)).ok()?;
-        *bytes = rest.finalize().ok()?;
+        take_requests(&mut batch, count, bytes)?;
+        if flags & !(HAS_SIGNATURE | HAS_ABSENT_THROUGH) != 0 {
+            let mut rest = postcard::Deserializer::from_bytes(bytes);
+            batch.annex = rest.deserialize_tuple(usize::MAX, AnnexVisitor(flags)).ok()?;
+            *bytes = rest.finalize().ok()?;
+            return Some(batch);
+        }
+        // The usual parts are read [directly](crate::direct).
+        if flags & HAS_SIGNATURE != 0 {
+            let expires = Expiry(codec::take_number(bytes)?);
+            let signature = match bytes.split_first_chunk::<65>() {
+                // Its length comes first.
+                Some(([64, signature @ ..], rest)) => {
+                    *bytes = rest;
+                    Signature::from_bytes(signature)
+                }
+                _ => codec::take(bytes).ok()?,
+            };
+            batch.annex.signature = Some(Box::new(BatchSignature { expires, signature }));
+        }
+        if flags & HAS_ABSENT_THROUGH != 0 {
+            batch.annex.absent_through = Height(codec::take_number(bytes).filter(|it| *it > 0)?);
+        }
         Some(batch)
     }
 }

@@ -94,6 +94,19 @@ pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     Some(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
 }
 
+/// As [`take_number`] for 32 bits, which take at most five bytes.
+#[inline(always)]
+pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
+    let before = bytes.len();
+    take_number(bytes).filter(|_| before - bytes.len() <= 5)?.try_into().ok()
+}
+
+/// As [`take`] for an array of bytes.
+#[inline(always)]
+pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
 #[cold]
 fn take_long_number(bytes: &[u8]) -> Option<(u64, &[u8])> {
     decode_prefix(bytes).ok()

@@ -1,21 +1,13 @@
 //! Going through a block's requests without decoding them, for a reader that wants only a few.
 //!
-//! Decoding allocates up to three times for a request. This reads the commonest operations in place, and gives
+//! Decoding allocates up to three times for a request. This reads the commonest operations [in place](crate::direct), and gives
 //! any other to the decoder. It must take no bytes that [`Block::open`] would refuse, or the two would number the
 //! requests differently.
 
 use crate::{
-    AccountId, Batch, Block, ClientId, Currency, DETAILS_BYTES_MAX, MemberId, PaymentId, Request,
-    RulesVersion,
-    block::Parts,
-    codec,
-    payment_id::{DETAILED_VARIANT, IDENTIFIED_VARIANT, IN_CURRENCY_VARIANT},
+    AccountId, Batch, Block, ClientId, MemberId, Request, RulesVersion, block::Parts, codec,
+    direct::Common,
 };
-
-/// The positions of these among the variants of [`Operation`](crate::Operation).
-const TRANSFER_VARIANT: u32 = 0;
-const OFFER_VARIANT: u32 = 8;
-const ACCEPT_VARIANT: u32 = 9;
 
 /// One request of a block.
 #[derive(Debug)]
@@ -49,18 +41,13 @@ impl Block {
         let mut requests = Vec::with_capacity(self.bytes.len() / 32);
         for (_, mut rest) in parcels {
             while !rest.is_empty() {
-                let batch = Batch::decode_around(&mut rest, |client, rest| {
-                    let start = *rest;
-                    let gist = match common(rest, rules) {
-                        Some(gist) => gist,
-                        None => {
-                            *rest = start;
-                            let request: Box<Request> = codec::take(rest).ok()?;
-                            (request.operation.since() <= rules).then_some(Gist::Other(request))?
-                        }
-                    };
-                    let bytes = &start[..start.len() - rest.len()];
-                    requests.push(Skimmed { client, bytes, gist });
+                let batch = Batch::decode_around(&mut rest, |&mut Batch { client, .. }, count, rest| {
+                    for _ in 0..count {
+                        let start = *rest;
+                        let gist = take_gist(rest, rules)?;
+                        let bytes = &start[..start.len() - rest.len()];
+                        requests.push(Skimmed { client, bytes, gist });
+                    }
                     Some(())
                 })?;
                 (batch.rules_min() <= rules).then_some(())?;
@@ -70,60 +57,29 @@ impl Block {
     }
 }
 
-/// Reads a request, if it is one of the common ones in its usual form.
+/// Takes a request, if these rules read it.
 #[inline(always)]
-fn common(bytes: &mut &[u8], rules: RulesVersion) -> Option<Gist> {
-    let _seq = codec::take_number(bytes)?;
-    let mut variant = take_byte(bytes)?;
-    if rules < RulesVersion::V2 && variant != TRANSFER_VARIANT {
-        return None;
-    }
-    if variant == ACCEPT_VARIANT {
-        let payer = MemberId(codec::take_number(bytes)?);
-        return bytes.split_off(..size_of::<PaymentId>()).map(|_| Gist::Accept { payer });
-    }
-    if variant == IDENTIFIED_VARIANT {
-        let _id_and_date = bytes.split_off(..size_of::<PaymentId>() + size_of::<u32>())?;
-        variant = take_byte(bytes)?;
-    }
-    if variant == DETAILED_VARIANT && rules.has_details() {
-        let length = codec::take_number(bytes)?.try_into().ok()?;
-        bytes.split_off(..length).filter(|_| (1..=DETAILS_BYTES_MAX).contains(&length))?;
-        variant = take_byte(bytes)?;
-    }
-    if variant == IN_CURRENCY_VARIANT {
-        codec::take::<Currency>(bytes).ok()?;
-        variant = take_byte(bytes)?;
-    }
-    if variant != TRANSFER_VARIANT && variant != OFFER_VARIANT {
-        return None;
-    }
-    let (from, to) = (AccountId(codec::take_number(bytes)?), AccountId(codec::take_number(bytes)?));
-    let _amount = codec::take_number(bytes)?;
-    match take_byte(bytes)? {
-        0 => {}
-        1 => {
-            let length = codec::take_number(bytes)?.try_into().ok()?;
-            bytes.split_off(..length).filter(|reference| reference.is_ascii())?;
+fn take_gist(bytes: &mut &[u8], rules: RulesVersion) -> Option<Gist> {
+    let is_later = rules >= RulesVersion::V2;
+    match Common::take(bytes) {
+        Some((_, Common::Accept { payer, .. })) => is_later.then_some(Gist::Accept { payer }),
+        Some((_, Common::Payment(it))) => {
+            let (from, to) = (it.from, it.to);
+            let is_read = (is_later || it.is_bare_transfer()) && (it.details.is_empty() || rules.has_details());
+            is_read.then(|| it.lifetime_ms.map_or(Gist::Transfer { from, to }, |_| Gist::Offer { from, to }))
         }
-        _ => return None,
+        None => {
+            let request: Box<Request> = codec::take(bytes).ok()?;
+            (request.operation.since() <= rules).then_some(Gist::Other(request))
+        }
     }
-    if variant == TRANSFER_VARIANT {
-        return Some(Gist::Transfer { from, to });
-    }
-    codec::take::<u32>(bytes).ok().map(|_lifetime_ms| Gist::Offer { from, to })
-}
-
-#[inline(always)]
-fn take_byte(bytes: &mut &[u8]) -> Option<u32> {
-    bytes.split_off_first().map(|byte| u32::from(*byte))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::{
-        Amount, Annex, BlockId, Height, HoldId, Incarnation, KeyId, Operation, Parcel, ReplicaId,
+        Amount, Annex, BlockId, Currency, PaymentId, Height, HoldId, Incarnation, KeyId, Operation, Parcel, ReplicaId,
         Seq, Ticket, TimelineId, Timestamp, Transfer,
     };
 
