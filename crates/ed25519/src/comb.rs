@@ -105,7 +105,12 @@ struct Step<'a> {
 impl<'a> Step<'a> {
     /// Has a lane add the sum of the teeth of a table's `nth` block, with their signs in this column.
     #[inline(always)]
-    fn choose<const TEETH: usize>(&mut self, lane: usize, (table, nth): (&'a Table, usize), column: u32) {
+    fn choose<const TEETH: usize>(
+        &mut self,
+        lane: usize,
+        (table, nth): (&'a Table, usize),
+        column: u32,
+    ) {
         let (block, signs) = (&table[nth << (TEETH - 1)..], column >> (nth * TEETH));
         let is_negative = !signs >> (TEETH - 1) & 1;
         let index = (signs ^ is_negative.wrapping_neg()) & ((1 << (TEETH - 1)) - 1);
@@ -196,7 +201,8 @@ pub(crate) fn key_table<F: Field>(f: F, base: &Table, key: &[u8; 32]) -> Option<
 }
 
 pub(crate) fn base_table<F: Field>(f: F) -> Arc<Table> {
-    table(f, ED25519_BASEPOINT_COMPRESSED.as_bytes(), BASE_TEETH).expect("the base point is on the curve")
+    table(f, ED25519_BASEPOINT_COMPRESSED.as_bytes(), BASE_TEETH)
+        .expect("the base point is on the curve")
 }
 
 #[inline(always)]

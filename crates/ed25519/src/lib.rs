@@ -24,8 +24,8 @@ use std::sync::LazyLock;
 
 use ed25519_dalek::Signature;
 
-pub use self::{engine::Engine, sha::sha256_each};
 use self::{cache::Cache, comb::Equation};
+pub use self::{engine::Engine, sha::sha256_each};
 
 /// The most keys that have tables at one time. Each takes 16 KiB, so all take 512 MiB.
 const TABLES_MAX: usize = 1 << 15;
@@ -95,7 +95,8 @@ impl Verifier {
         let (mut positions, mut equations) =
             (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
         let hashes = sha::sha512_each(&Vec::from_iter(all.iter().map(Signed::hashed_parts)));
-        for (position, ((signed, table), hash)) in all.iter().zip(&tables).zip(&hashes).enumerate() {
+        for (position, ((signed, table), hash)) in all.iter().zip(&tables).zip(&hashes).enumerate()
+        {
             if let Some(equation) = table.as_ref().and_then(|it| Equation::new(it, signed, hash)) {
                 positions.push(position);
                 equations.push(equation);

@@ -1,4 +1,4 @@
-//! The newest payment ids: a first-in, first-out queue inside a table, and its index.
+//! The newest payment ids: a first-in, first-out queue inside a table.
 //!
 //! The rows form a circular list in the order in which they were written, and each block's ids follow
 //! a *marker* row that has its height and date. A new row overwrites the oldest if that one may be
@@ -6,9 +6,6 @@
 //!
 //! From rules 3 on, only a full table forgets. Under rules 2 it also forgets whatever is a minute old.
 
-use std::hash::BuildHasher;
-
-use hashbrown::DefaultHashBuilder;
 use kestrel_types::{
     Height, ID_ROWS_MAX, IdWindow, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId, RulesVersion,
     Timestamp,
@@ -16,8 +13,9 @@ use kestrel_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    id_index::{IdHash, IdIndex, IdKey},
     rows::leaf,
-    storage::{Index, Row, Slot, Table, prefetch},
+    storage::{Row, Slot, Table},
 };
 
 /// By this long after a block, every creation time in it is too old to be accepted again.
@@ -33,9 +31,6 @@ const MARKER: Slot = Slot::MAX;
 
 /// Stands for the operator in the ids of its requests that issue no money, from rules 3 on.
 pub(crate) const PAYING_OPERATOR: Slot = Slot::MAX - 1;
-
-/// The payer's slot among the members, which never move, and its id.
-pub(crate) type IdKey = (Slot, PaymentId);
 
 /// An id that has been used, or a marker, in 24 bytes.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -129,171 +124,14 @@ impl IdQueue<'_> {
 impl Table<IdRow> {
     #[inline]
     pub(crate) fn holds(&self, key: IdKey) -> bool {
-        self.slots().find(key, |slot| self[slot].key == key).is_some()
+        self.slots().find(IdHash::of(key), |slot| self[slot].key == key).is_some()
     }
 
-    /// Starts to fetch the index entries of the next `count` rows that will be overwritten.
-    pub(crate) fn prefetch_oldest(&self, window: &IdWindow, count: usize) {
-        let newest = self.rows().get(window.newest_slot as usize);
-        let oldest = std::iter::successors(newest, |row| Some(&self[row.next])).skip(1);
-        oldest.take(count).for_each(|row| self.slots().prefetch(row.key));
-    }
-}
-
-/// Enough that the largest is rebuilt in about a millisecond.
-const SHARDS: usize = 256;
-/// A smaller shard is at most half full, so that most probes end at their first entry. All of them take at most 256 MiB.
-const SPARSE_ENTRIES_MAX: usize = 1 << 16;
-
-/// Linear probing over entries of 8 bytes: 32 bits of the key's hash, and its slot.
-///
-/// A general map would hold each key a second time, could not prefetch, and would stop execution for
-/// a second when it grew. These shards start at different sizes, so they grow at different times.
-pub(crate) struct IdIndex {
-    /// Seeded at random, since members choose the ids.
-    hasher: DefaultHashBuilder,
-    shards: Box<[Shard]>,
-}
-
-#[derive(Clone, Default)]
-struct Shard {
-    /// At most three quarters are in use.
-    entries: Vec<Entry>,
-    len: usize,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Entry {
-    tag: u32,
-    slot: Slot,
-}
-
-const VACANT: Entry = Entry { tag: 0, slot: Slot::MAX };
-
-impl Default for IdIndex {
-    fn default() -> Self {
-        Self {
-            hasher: DefaultHashBuilder::default(),
-            shards: vec![Shard::default(); SHARDS].into(),
-        }
-    }
-}
-
-impl IdIndex {
-    /// The key's shard and tag.
+    /// Moves on to the row that was written after the one at `slot`, and returns its key.
     #[inline]
-    fn locate(&self, (payer, id): IdKey) -> (usize, u32) {
-        let hash = self.hasher.hash_one((u128::from_le_bytes(id.0), payer));
-        (hash as usize % SHARDS, (hash >> 32) as u32)
-    }
-
-    /// The first slot that may hold the key, and that the caller `confirms`.
-    #[inline]
-    pub(crate) fn find(&self, key: IdKey, confirms: impl Fn(Slot) -> bool) -> Option<Slot> {
-        let (shard, tag) = self.locate(key);
-        let shard = &self.shards[shard];
-        let mut at = shard.home(tag);
-        loop {
-            let entry = shard.entries.get(at).filter(|entry| **entry != VACANT)?;
-            if entry.tag == tag && confirms(entry.slot) {
-                return Some(entry.slot);
-            }
-            at = shard.after(at);
-        }
-    }
-
-    #[inline]
-    pub(crate) fn prefetch(&self, key: IdKey) {
-        let (shard, tag) = self.locate(key);
-        let shard = &self.shards[shard];
-        shard.entries[shard.home(tag)..].first_chunk::<8>().inspect(|cluster| prefetch(*cluster));
-    }
-}
-
-impl Index<IdKey> for IdIndex {
-    #[inline]
-    fn insert(&mut self, key: IdKey, slot: Slot) {
-        let (nth, tag) = self.locate(key);
-        let shard = &mut self.shards[nth];
-        shard.len += 1;
-        let capacity = shard.entries.len();
-        if capacity < SPARSE_ENTRIES_MAX && 2 * shard.len > capacity {
-            shard.resize((2 * capacity).max(64 + 64 * nth / SHARDS));
-        } else if 4 * shard.len > 3 * capacity {
-            shard.resize(capacity * 3 / 2);
-        }
-        shard.place(Entry { tag, slot });
-    }
-
-    #[inline]
-    fn remove(&mut self, key: IdKey, slot: Slot) {
-        let (shard, tag) = self.locate(key);
-        self.shards[shard].remove(Entry { tag, slot });
-    }
-
-    #[inline]
-    fn moved(&mut self, key: IdKey, from: Slot, to: Slot) {
-        let (shard, tag) = self.locate(key);
-        let shard = &mut self.shards[shard];
-        let at = shard.position(Entry { tag, slot: from });
-        shard.entries[at].slot = to;
-    }
-}
-
-impl Shard {
-    #[inline]
-    fn home(&self, tag: u32) -> usize {
-        ((u64::from(tag) * self.entries.len() as u64) >> 32) as usize
-    }
-
-    #[inline]
-    fn after(&self, at: usize) -> usize {
-        if at + 1 < self.entries.len() { at + 1 } else { 0 }
-    }
-
-    #[inline]
-    fn position(&self, entry: Entry) -> usize {
-        let mut at = self.home(entry.tag);
-        while self.entries[at] != entry {
-            assert!(self.entries[at] != VACANT, "the id is indexed");
-            at = self.after(at);
-        }
-        at
-    }
-
-    #[inline]
-    fn place(&mut self, entry: Entry) {
-        let mut at = self.home(entry.tag);
-        while self.entries[at] != VACANT {
-            at = self.after(at);
-        }
-        self.entries[at] = entry;
-    }
-
-    #[cold]
-    fn resize(&mut self, capacity: usize) {
-        let old = std::mem::replace(&mut self.entries, vec![VACANT; capacity]);
-        old.into_iter().filter(|entry| *entry != VACANT).for_each(|entry| self.place(entry));
-    }
-
-    /// Backward-shift deletion, which leaves no tombstone.
-    #[inline]
-    fn remove(&mut self, entry: Entry) {
-        let (mut hole, capacity) = (self.position(entry), self.entries.len());
-        let mut at = hole;
-        loop {
-            at = self.after(at);
-            let later = self.entries[at];
-            if later == VACANT {
-                break;
-            }
-            let distance = |from: usize| if from <= at { at - from } else { at + capacity - from };
-            if distance(self.home(later.tag)) >= distance(hole) {
-                (self.entries[hole], hole) = (later, at);
-            }
-        }
-        self.entries[hole] = VACANT;
-        self.len -= 1;
+    pub(crate) fn advance(&self, slot: &mut Slot) -> IdKey {
+        *slot = self[*slot].next;
+        self[*slot].key
     }
 }
 

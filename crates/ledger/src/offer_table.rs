@@ -1,25 +1,22 @@
 //! The open offers, and their index by id and by deadline.
 //!
-//! Offers that one block made with one lifetime expire together, and form a *cohort*: a doubly linked
-//! list in no particular order. So making or ending an offer takes constant time, and only a new or an
-//! emptied cohort touches the ordered set of deadlines.
+//! Offers that one block made with one lifetime expire together, and form a *cohort*, which lists their slots.
+//! An offer that ends leaves a gap in that list. So making or ending one takes constant time, and only a new or an
+//! emptied cohort touches the ordered map of deadlines.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use hashbrown::HashMap;
 use kestrel_types::{Elapsed, Height, Reference};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    id_table::{IdIndex, IdKey},
+    id_index::{IdHash, IdIndex, IdKey},
     rows::leaf,
-    storage::{Index, Row, Slot, Table, prefetch},
+    storage::{Index, NO_SLOT, Row, Slot, Table, prefetch},
 };
 
 /// A deadline, and the block that made the offers. No cohort is larger than a block.
 type Cohort = (Elapsed, Height);
-
-const NO_SLOT: Slot = Slot::MAX;
 
 /// An open offer, in two lines of the cache.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -68,37 +65,67 @@ impl Row for OfferRow {
 #[derive(Default)]
 pub(crate) struct OfferIndex {
     pub(crate) by_name: IdIndex,
-    /// The first slot of each cohort.
-    heads: HashMap<Cohort, Slot>,
-    deadlines: BTreeSet<Cohort>,
-    /// By slot: the previous and the next of its cohort.
-    links: Vec<[Slot; 2]>,
+    /// The number of each cohort's list.
+    deadlines: BTreeMap<Cohort, u32>,
+    /// The entry of `deadlines` that was last looked up.
+    recent: Option<(Cohort, u32)>,
+    lists: Vec<List>,
+    /// The numbers of the lists that no cohort has.
+    spare: Vec<u32>,
+    /// By slot: the number of its list, and its position there.
+    places: Vec<(u32, u32)>,
     /// By the payer's slot among the members.
     counts: Vec<u32>,
 }
 
+/// The slots of one cohort, in no particular order.
+#[derive(Default)]
+struct List {
+    /// [`NO_SLOT`] marks a gap.
+    slots: Vec<Slot>,
+    /// How many are not gaps.
+    len: usize,
+}
+
 impl OfferIndex {
     pub(crate) fn first_expiry(&self) -> Option<Elapsed> {
-        self.deadlines.first().map(|(expires, _)| *expires)
+        self.deadlines.first_key_value().map(|((expires, _), _)| *expires)
     }
 
+    /// Starts to fetch what the end of the offer at `slot` needs, besides its bucket.
     #[inline]
-    pub(crate) fn prefetch_links(&self, slot: Slot) {
-        prefetch(&self.links[slot as usize]);
-    }
-
-    /// Starts to fetch those of its neighbours in its cohort.
-    #[inline]
-    pub(crate) fn prefetch_neighbours(&self, slot: Slot) {
-        for neighbour in self.links[slot as usize] {
-            self.links.get(neighbour as usize).inspect(|links| prefetch(*links));
-        }
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        prefetch(&self.places[slot as usize]);
     }
 
     /// How many of the offers this member has made.
     #[inline]
     pub(crate) fn count(&self, payer: Slot) -> u32 {
         self.counts.get(payer as usize).copied().unwrap_or(0)
+    }
+
+    /// The number of a cohort's list, which may be new.
+    fn list_of(&mut self, cohort: Cohort) -> u32 {
+        let number = *self.deadlines.entry(cohort).or_insert_with(|| {
+            self.spare.pop().unwrap_or_else(|| {
+                self.lists.push(List::default());
+                self.lists.len() as u32 - 1
+            })
+        });
+        self.recent.insert((cohort, number)).1
+    }
+
+    /// Closes the gaps of a list, or a few offers that last long could hold much memory.
+    #[cold]
+    fn shrink(&mut self, cohort: Cohort, number: u32) {
+        let slots = &mut self.lists[number as usize].slots;
+        *slots = slots.iter().copied().filter(|slot| *slot != NO_SLOT).collect();
+        (0..).zip(&*slots).for_each(|(position, slot)| self.places[*slot as usize].1 = position);
+        if slots.is_empty() {
+            self.deadlines.remove(&cohort);
+            self.spare.push(number);
+            self.recent = None;
+        }
     }
 }
 
@@ -107,45 +134,35 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
     fn insert(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.insert(name, slot);
         *grown(&mut self.counts, name.0) += 1;
-        let next = self.heads.insert(cohort, slot);
-        *grown(&mut self.links, slot) = [NO_SLOT, next.unwrap_or(NO_SLOT)];
-        match next {
-            Some(next) => self.links[next as usize][0] = slot,
-            None => _ = self.deadlines.insert(cohort),
-        }
+        let number = match self.recent {
+            Some((recent, number)) if recent == cohort => number,
+            _ => self.list_of(cohort),
+        };
+        let list = &mut self.lists[number as usize];
+        *grown(&mut self.places, slot) = (number, list.slots.len() as u32);
+        list.slots.push(slot);
+        list.len += 1;
     }
 
     #[inline]
     fn remove(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.remove(name, slot);
         self.counts[name.0 as usize] -= 1;
-        let [previous, next] = self.links[slot as usize];
-        if next != NO_SLOT {
-            self.links[next as usize][0] = previous;
-        }
-        if previous != NO_SLOT {
-            self.links[previous as usize][1] = next;
-        } else if next != NO_SLOT {
-            self.heads.insert(cohort, next);
-        } else {
-            self.heads.remove(&cohort);
-            self.deadlines.remove(&cohort);
+        let (number, position) = self.places[slot as usize];
+        let list = &mut self.lists[number as usize];
+        list.slots[position as usize] = NO_SLOT;
+        list.len -= 1;
+        if list.len * 16 < list.slots.len() {
+            self.shrink(cohort, number);
         }
     }
 
     #[inline]
-    fn moved(&mut self, (name, cohort): (IdKey, Cohort), from: Slot, to: Slot) {
+    fn moved(&mut self, (name, _): (IdKey, Cohort), from: Slot, to: Slot) {
         self.by_name.moved(name, from, to);
-        let links @ [previous, next] = self.links[from as usize];
-        self.links[to as usize] = links;
-        if next != NO_SLOT {
-            self.links[next as usize][0] = to;
-        }
-        if previous != NO_SLOT {
-            self.links[previous as usize][1] = to;
-        } else {
-            self.heads.insert(cohort, to);
-        }
+        let place @ (number, position) = self.places[from as usize];
+        self.places[to as usize] = place;
+        self.lists[number as usize].slots[position as usize] = to;
     }
 }
 
@@ -160,16 +177,16 @@ fn grown<T: Clone + Default>(items: &mut Vec<T>, slot: Slot) -> &mut T {
 impl Table<OfferRow> {
     #[inline]
     pub(crate) fn find(&self, name: IdKey) -> Option<Slot> {
-        self.slots().by_name.find(name, |slot| self[slot].name == name)
+        self.slots().by_name.find(IdHash::of(name), |slot| self[slot].name == name)
     }
 
     /// The first offers whose time has come, by their deadlines, their blocks and their names.
     pub(crate) fn due(&self, now: Elapsed, count_max: usize) -> Vec<IdKey> {
-        let (OfferIndex { heads, deadlines, links, .. }, mut due) = (self.slots(), Vec::new());
-        for cohort in deadlines.iter().take_while(|(expires, _)| *expires <= now) {
-            let next = |slot: &Slot| Some(links[*slot as usize][1]).filter(|it| *it != NO_SLOT);
+        let (OfferIndex { deadlines, lists, .. }, mut due) = (self.slots(), Vec::new());
+        for (_, number) in deadlines.iter().take_while(|((expires, _), _)| *expires <= now) {
+            let slots = lists[*number as usize].slots.iter().filter(|slot| **slot != NO_SLOT);
             let start = due.len();
-            due.extend(std::iter::successors(Some(heads[cohort]), next).map(|it| self[it].name));
+            due.extend(slots.map(|slot| self[*slot].name));
             due[start..].sort_unstable();
             if due.len() >= count_max {
                 due.truncate(count_max);

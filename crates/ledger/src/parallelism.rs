@@ -67,6 +67,10 @@ pub struct Parallelism(usize);
 impl Parallelism {
     pub(crate) const ONE: Self = Self(1);
 
+    pub(crate) fn threads(self) -> usize {
+        self.0
+    }
+
     pub(crate) fn at_most(self, threads: usize) -> Self {
         Self(self.0.min(threads).max(1))
     }

@@ -104,10 +104,12 @@ impl Signers {
     }
 
     fn verdicts(&self, batches: &[(&Batch, Option<Signer>)]) -> Vec<Verdict> {
-        let checks = Vec::from_iter(batches.iter().enumerate().filter_map(|(position, (batch, signer))| {
-            Some((position, *batch, signer.as_ref()?, &**batch.annex.signature.as_ref()?))
-        }));
-        let hashed = checks.iter().map(|(_, batch, signer, signed)| (*batch, signer.salt, signed.expires));
+        let checks =
+            Vec::from_iter(batches.iter().enumerate().filter_map(|(position, (batch, signer))| {
+                Some((position, *batch, signer.as_ref()?, &**batch.annex.signature.as_ref()?))
+            }));
+        let hashed =
+            checks.iter().map(|(_, batch, signer, signed)| (*batch, signer.salt, signed.expires));
         let messages = Batch::signed_messages(self.cluster, &Vec::from_iter(hashed));
         let signed = checks.iter().zip(&messages).map(|((.., signer, signed), message)| Signed {
             key: &signer.key,

@@ -127,7 +127,8 @@ impl Detailed {
 
     /// Works out the [`hash`](Self::hash) of each, which is faster than one by one.
     pub(crate) fn hash_all<'a>(all: impl Iterator<Item = &'a Self> + Clone) {
-        let hashes = kestrel_ed25519::sha256_each(&Vec::from_iter(all.clone().map(|it| &*it.details)));
+        let hashes =
+            kestrel_ed25519::sha256_each(&Vec::from_iter(all.clone().map(|it| &*it.details)));
         all.zip(hashes).for_each(|(detailed, hash)| _ = detailed.hash.set(hash));
     }
 

@@ -5,8 +5,8 @@
 //! must take no bytes that the decoder would refuse or read otherwise.
 
 use crate::{
-    AccountId, Amount, Batch, Currency, DETAILS_BYTES_MAX, Details, Identified, MemberId, Operation,
-    PaymentId, Request, Seq, Transfer, codec,
+    AccountId, Amount, Batch, Currency, DETAILS_BYTES_MAX, Details, Identified, MemberId,
+    Operation, PaymentId, Request, Seq, Transfer, codec,
     payment_id::{DETAILED_VARIANT, IDENTIFIED_VARIANT, IN_CURRENCY_VARIANT},
 };
 
@@ -74,14 +74,16 @@ impl<'a> Payment<'a> {
         if variant != TRANSFER_VARIANT && variant != OFFER_VARIANT {
             return None;
         }
-        let (from, to) = (AccountId(codec::take_number(bytes)?), AccountId(codec::take_number(bytes)?));
+        let (from, to) =
+            (AccountId(codec::take_number(bytes)?), AccountId(codec::take_number(bytes)?));
         let amount = Amount(codec::take_number(bytes)?);
         let reference = match take_byte(bytes)? {
             0 => None,
             1 => Some(text(take_bytes(bytes)?)?),
             _ => return None,
         };
-        let lifetime_ms = if variant == OFFER_VARIANT { Some(codec::take_u32(bytes)?) } else { None };
+        let lifetime_ms =
+            if variant == OFFER_VARIANT { Some(codec::take_u32(bytes)?) } else { None };
         Some(Self { id, details, currency, from, to, amount, reference, lifetime_ms })
     }
 
@@ -106,7 +108,9 @@ impl<'a> Payment<'a> {
             operation = operation.with_details(Details::new(self.details.to_vec()).ok().flatten());
         }
         match self.id {
-            Some((id, created_s)) => Operation::Identified(Box::new(Identified { id, created_s, operation })),
+            Some((id, created_s)) => {
+                Operation::Identified(Box::new(Identified { id, created_s, operation }))
+            }
             None => operation,
         }
     }
@@ -120,7 +124,9 @@ impl Batch {
             batch.requests = Vec::with_capacity(count.min(crate::BATCH_REQUESTS_MAX));
             for _ in 0..count {
                 batch.requests.push(match Common::take(bytes) {
-                    Some((seq, Common::Payment(it))) => Request { seq, operation: it.into_operation() },
+                    Some((seq, Common::Payment(it))) => {
+                        Request { seq, operation: it.into_operation() }
+                    }
                     Some((seq, Common::Accept { payer, id })) => {
                         Request { seq, operation: Operation::Accept { payer, id } }
                     }
@@ -147,7 +153,10 @@ fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 #[inline(always)]
 fn text(bytes: &[u8]) -> Option<&str> {
     if bytes.is_ascii() {
-        #[expect(unsafe_code, reason = "checking a short text as UTF-8 takes longer than decoding its request")]
+        #[expect(
+            unsafe_code,
+            reason = "checking a short text as UTF-8 takes longer than decoding its request"
+        )]
         // SAFETY: ASCII is UTF-8.
         return Some(unsafe { str::from_utf8_unchecked(bytes) });
     }
@@ -179,12 +188,24 @@ mod tests {
             Operation::offer(id, Transfer { reference: Some("rent".into()), ..transfer }, 9),
             Operation::Accept { payer: MemberId(900), id },
         ];
-        let signature = BatchSignature { expires: Expiry(1 << 31), signature: Signature::from_bytes(&[9; 64]) };
-        let signed = Annex { signature: Some(signature.into()), absent_through: Height(1), ..Annex::default() };
+        let signature =
+            BatchSignature { expires: Expiry(1 << 31), signature: Signature::from_bytes(&[9; 64]) };
+        let signed = Annex {
+            signature: Some(signature.into()),
+            absent_through: Height(1),
+            ..Annex::default()
+        };
         for annex in [Annex::default(), Annex { repeats: [1].into(), ..signed.clone() }, signed] {
-            let requests = operations.clone().map(|operation| Request { seq: Seq(300), operation }).into();
+            let requests =
+                operations.clone().map(|operation| Request { seq: Seq(300), operation }).into();
             let client = ClientId { member: MemberId(3), number: 4 };
-            let bytes = codec::encode(&Batch { client, key: KeyId(5), timeline: TimelineId(2), requests, annex });
+            let bytes = codec::encode(&Batch {
+                client,
+                key: KeyId(5),
+                timeline: TimelineId(2),
+                requests,
+                annex,
+            });
             assert!(agrees(&bytes));
             for at in 0..bytes.len() {
                 assert!(!agrees(&bytes[..at]));

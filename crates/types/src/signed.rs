@@ -114,7 +114,8 @@ impl RequestHasher {
         let (mut input, mut last) = (Message::for_one_leaf(), None::<(&Request, Node)>);
         requests.iter().map(move |request| {
             let shared = last.filter(|(before, _)| share_their_stamp(before, request));
-            let (_, stamp) = *last.insert(shared.unwrap_or_else(|| (request, self.own_stamp(request))));
+            let (_, stamp) =
+                *last.insert(shared.unwrap_or_else(|| (request, self.own_stamp(request))));
             let stamp = request.operation.detailed().map_or(stamp, |it| it.salted_by_stamp(&stamp));
             self.write_leaf(input.clear(), &stamp, request);
             Sha256::digest(&input).into()

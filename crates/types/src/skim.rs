@@ -41,15 +41,16 @@ impl Block {
         let mut requests = Vec::with_capacity(self.bytes.len() / 32);
         for (_, mut rest) in parcels {
             while !rest.is_empty() {
-                let batch = Batch::decode_around(&mut rest, |&mut Batch { client, .. }, count, rest| {
-                    for _ in 0..count {
-                        let start = *rest;
-                        let gist = take_gist(rest, rules)?;
-                        let bytes = &start[..start.len() - rest.len()];
-                        requests.push(Skimmed { client, bytes, gist });
-                    }
-                    Some(())
-                })?;
+                let batch =
+                    Batch::decode_around(&mut rest, |&mut Batch { client, .. }, count, rest| {
+                        for _ in 0..count {
+                            let start = *rest;
+                            let gist = take_gist(rest, rules)?;
+                            let bytes = &start[..start.len() - rest.len()];
+                            requests.push(Skimmed { client, bytes, gist });
+                        }
+                        Some(())
+                    })?;
                 (batch.rules_min() <= rules).then_some(())?;
             }
         }
@@ -65,8 +66,11 @@ fn take_gist(bytes: &mut &[u8], rules: RulesVersion) -> Option<Gist> {
         Some((_, Common::Accept { payer, .. })) => is_later.then_some(Gist::Accept { payer }),
         Some((_, Common::Payment(it))) => {
             let (from, to) = (it.from, it.to);
-            let is_read = (is_later || it.is_bare_transfer()) && (it.details.is_empty() || rules.has_details());
-            is_read.then(|| it.lifetime_ms.map_or(Gist::Transfer { from, to }, |_| Gist::Offer { from, to }))
+            let is_read = (is_later || it.is_bare_transfer())
+                && (it.details.is_empty() || rules.has_details());
+            is_read.then(|| {
+                it.lifetime_ms.map_or(Gist::Transfer { from, to }, |_| Gist::Offer { from, to })
+            })
         }
         None => {
             let request: Box<Request> = codec::take(bytes).ok()?;
@@ -79,8 +83,8 @@ fn take_gist(bytes: &mut &[u8], rules: RulesVersion) -> Option<Gist> {
 mod tests {
     use super::*;
     use crate::{
-        Amount, Annex, BlockId, Currency, PaymentId, Height, HoldId, Incarnation, KeyId, Operation, Parcel, ReplicaId,
-        Seq, Ticket, TimelineId, Timestamp, Transfer,
+        Amount, Annex, BlockId, Currency, Height, HoldId, Incarnation, KeyId, Operation, Parcel,
+        PaymentId, ReplicaId, Seq, Ticket, TimelineId, Timestamp, Transfer,
     };
 
     fn block(operations: &[Operation], annex: Annex) -> Vec<u8> {

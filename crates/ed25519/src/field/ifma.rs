@@ -110,7 +110,8 @@ impl Field for Ifma {
             for k in 0..5 {
                 let (own, wrapped) = (columns[k], columns[k + 5]);
                 let thrice = _mm512_add_epi64(wrapped, _mm512_add_epi64(wrapped, wrapped));
-                out[k] = _mm512_add_epi64(_mm512_add_epi64(own, thrice), _mm512_rol_epi64::<4>(wrapped));
+                out[k] =
+                    _mm512_add_epi64(_mm512_add_epi64(own, thrice), _mm512_rol_epi64::<4>(wrapped));
             }
             Term(out)
         }

@@ -60,7 +60,8 @@ macro_rules! compression {
                     let fed = $add($add(h, words[i]), $splat(constants[i]));
                     let first = $add($add(fed, choice), mixed!(e, $rotate, $rotate, $sum1));
                     let second = $add(majority, mixed!(a, $rotate, $rotate, $sum0));
-                    [a, b, c, d, e, f, g, h] = [$add(first, second), a, b, c, $add(d, first), e, f, g];
+                    [a, b, c, d, e, f, g, h] =
+                        [$add(first, second), a, b, c, $add(d, first), e, f, g];
                 });
             }
             for (word, added) in state.iter_mut().zip([a, b, c, d, e, f, g, h]) {
@@ -206,7 +207,9 @@ fn transpose(mut rows: [__m512i; 16]) -> [__m512i; 16] {
     let halves = [low, _mm512_add_epi32(low, _mm512_set1_epi32(8))];
     for _ in 0..4 {
         let old = rows;
-        each_word!(i, { rows[i] = _mm512_permutex2var_epi32(old[i / 2], halves[i % 2], old[i / 2 + 8]) });
+        each_word!(i, {
+            rows[i] = _mm512_permutex2var_epi32(old[i / 2], halves[i % 2], old[i / 2 + 8])
+        });
     }
     rows
 }

@@ -9,7 +9,8 @@ use sha2::{Digest, Sha256, Sha512};
 /// The SHA-256 of each message.
 pub fn sha256_each(messages: &[&[u8]]) -> Vec<[u8; 32]> {
     #[cfg(target_arch = "x86_64")]
-    if messages.len() >= 8 && avx512::is_available() && messages.iter().all(|it| it.len() < 1 << 29) {
+    if messages.len() >= 8 && avx512::is_available() && messages.iter().all(|it| it.len() < 1 << 29)
+    {
         let mut hashes = vec![[0; 32]; messages.len()];
         // SAFETY: the processor has the features.
         unsafe { avx512::sha256(messages, &mut hashes) };
@@ -23,12 +24,15 @@ pub(crate) fn sha512_each(messages: &[[&[u8]; 3]]) -> Vec<[u8; 64]> {
     let mut hashes = Vec::with_capacity(messages.len());
     for group in messages.chunks(8) {
         #[cfg(target_arch = "x86_64")]
-        if let Some(blocks) = single_blocks(group).filter(|_| group.len() > 1 && avx512::is_available()) {
+        if let Some(blocks) =
+            single_blocks(group).filter(|_| group.len() > 1 && avx512::is_available())
+        {
             // SAFETY: the processor has the features.
             hashes.extend_from_slice(&unsafe { avx512::sha512(&blocks) }[..group.len()]);
             continue;
         }
-        let hash = |parts: &[_; 3]| parts.iter().fold(Sha512::new(), Digest::chain_update).finalize();
+        let hash =
+            |parts: &[_; 3]| parts.iter().fold(Sha512::new(), Digest::chain_update).finalize();
         hashes.extend(group.iter().map(|parts| <[u8; 64]>::from(hash(parts))));
     }
     hashes
@@ -62,8 +66,11 @@ mod tests {
     #[test]
     fn sha256_equals_the_librarys_for_any_number_of_messages_of_any_lengths() {
         let bytes = bytes();
-        for (count, step) in (0..70).chain([1000]).flat_map(|count| (0..70).map(move |it| (count, it))) {
-            let length = |nth: usize| if nth % 31 == 30 { 2048 } else { (count + nth * step) % 300 };
+        for (count, step) in
+            (0..70).chain([1000]).flat_map(|count| (0..70).map(move |it| (count, it)))
+        {
+            let length =
+                |nth: usize| if nth % 31 == 30 { 2048 } else { (count + nth * step) % 300 };
             let messages = Vec::from_iter((0..count).map(|nth| &bytes[nth..][..length(nth)]));
             let expected = messages.iter().map(|it| <[u8; 32]>::from(Sha256::digest(it)));
             assert!(expected.eq(sha256_each(&messages)), "{count} messages, {step} bytes apart");
@@ -80,7 +87,10 @@ mod tests {
                 [first, &rest[..rest.len() / 2], &rest[rest.len() / 2..]]
             };
             let expected = (0..count).map(|nth| <[u8; 64]>::from(Sha512::digest(whole(nth))));
-            assert!(expected.eq(sha512_each(&Vec::from_iter((0..count).map(parts)))), "{count} of {longest}");
+            assert!(
+                expected.eq(sha512_each(&Vec::from_iter((0..count).map(parts)))),
+                "{count} of {longest}"
+            );
         }
     }
 }

@@ -81,7 +81,8 @@ fn main() -> ExitCode {
     let count = |us: u64| (us / args.block_us) as usize;
     let warm_up = traffic.blocks(count(WARM_UP_US));
     let turns = args.threads.iter().flat_map(|it| args.pace.iter().map(move |pace| (*it, *pace)));
-    let turns = Vec::from_iter(turns.map(|it| (it, traffic.blocks(count(args.seconds * 1_000_000)))));
+    let turns =
+        Vec::from_iter(turns.map(|it| (it, traffic.blocks(count(args.seconds * 1_000_000)))));
     run(&mut ledger, &args, warm_up.into_iter().map(|(block, _)| block), 0.0);
 
     println!("Times are in ns an operation, and latencies in ms a block.");
@@ -126,7 +127,8 @@ fn run(ledger: &mut Ledger, args: &Args, blocks: impl Iterator<Item = Block>, pa
     let (lag, (sender, results)) = (FINAL_AFTER_US / args.block_us, mpsc::channel());
     let gap = Duration::from_micros(args.block_us).mul_f64(pace);
     let (began, before) = (Instant::now(), clocks());
-    let mut queue = VecDeque::from_iter((0..).map(|nth| began + gap * nth).zip(blocks.map(QueuedBlock::from)));
+    let mut queue =
+        VecDeque::from_iter((0..).map(|nth| began + gap * nth).zip(blocks.map(QueuedBlock::from)));
     let history = thread::Builder::new().name("history".into()).spawn(move || {
         let mut turn = Turn { requests: 0, settled: 0, times: before, latencies: Vec::new() };
         let mut kept = VecDeque::<std::sync::Arc<kestrel_types::Executed>>::new();
@@ -134,7 +136,8 @@ fn run(ledger: &mut Ledger, args: &Args, blocks: impl Iterator<Item = Block>, pa
             kept.push_back(executed);
             let effects = &kept[kept.len() - 1].effects;
             turn.requests += effects.len();
-            turn.settled += effects.iter().filter(|it| **it == Effect::Recorded(Outcome::Settled)).count();
+            turn.settled +=
+                effects.iter().filter(|it| **it == Effect::Recorded(Outcome::Settled)).count();
             turn.latencies.push(latency);
             kept.drain(..kept.len().saturating_sub(lag as usize));
         }
@@ -149,7 +152,9 @@ fn run(ledger: &mut Ledger, args: &Args, blocks: impl Iterator<Item = Block>, pa
         ledger.finalize(Height(height.0.saturating_sub(lag)));
     }
     drop(sender);
-    let mut turn = history.and_then(|it| it.join().or(Err(std::io::ErrorKind::Other.into()))).expect("the thread runs");
+    let mut turn = history
+        .and_then(|it| it.join().or(Err(std::io::ErrorKind::Other.into())))
+        .expect("the thread runs");
     turn.times.iter_mut().zip(clocks()).for_each(|(time, now)| *time = now - *time);
     turn.latencies.sort_unstable();
     turn

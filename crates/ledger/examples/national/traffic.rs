@@ -58,7 +58,8 @@ impl<'a> Traffic<'a> {
             GenesisMember { id: MemberId(id), name: "".into(), keys }
         };
         let credential = |key: &MemberKey| {
-            let public = |it: &_| PublicKey(Digest(kestrel_types::VerifyingKey::from(it).to_bytes()));
+            let public =
+                |it: &_| PublicKey(Digest(kestrel_types::VerifyingKey::from(it).to_bytes()));
             let public_key = key.signer.as_deref().map(public);
             (key.identity, Credential { hash: key.hash(), role: Role::Full, public_key })
         };
@@ -79,12 +80,14 @@ impl<'a> Traffic<'a> {
 
     /// Blocks that use up so many payment ids each, as cheaply as can be.
     pub(crate) fn old_ids(&mut self, blocks: usize, ids: usize) -> Vec<Block> {
-        let firsts = Vec::from_iter((0..blocks).map(|_| (self.next_height(), self.random.random())));
+        let firsts =
+            Vec::from_iter((0..blocks).map(|_| (self.next_height(), self.random.random())));
         let block = |(height, seed): (Height, u64)| {
             let mut random = StdRng::seed_from_u64(seed);
             let batches = (0..ids / BATCH_REQUESTS_MAX).map(|_| {
                 let member = random.random_range(1..=self.args.members);
-                let old = |_| request(Operation::Release(HoldId(1)).with_id(PaymentId(random.random())));
+                let old =
+                    |_| request(Operation::Release(HoldId(1)).with_id(PaymentId(random.random())));
                 batch(member, BEARER, height, (0..BATCH_REQUESTS_MAX).map(old).collect())
             });
             pack(height, Timestamp(0).into(), batches)
@@ -143,7 +146,8 @@ impl<'a> Traffic<'a> {
     fn offer(&mut self) {
         let (payer, payee) = (self.zipf(self.args.members), self.zipf(self.args.members));
         let (from, other) = (self.account_of(payer), self.account_of(payee));
-        let to = if from == other || self.random.random_bool(FEE_SHARE) { account_id(0) } else { other };
+        let to =
+            if from == other || self.random.random_bool(FEE_SHARE) { account_id(0) } else { other };
         let reference = Some(format!("{:032x}", self.random.random::<u128>()).into());
         let transfer = Transfer { from, to, amount: Amount(self.zipf(100_000)), reference };
         let mut details = vec![0; self.args.details_bytes];
@@ -200,6 +204,7 @@ fn pack(height: Height, times: BlockTime, batches: impl Iterator<Item = Batch>) 
     let mut bytes = Vec::new();
     batches.for_each(|batch| codec::encode_into(&batch, &mut bytes));
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: height.0 };
-    let bytes = Block::pack(times, &[height.0 as u8; 32], &[Parcel { ticket, bytes: bytes.into() }]);
+    let bytes =
+        Block::pack(times, &[height.0 as u8; 32], &[Parcel { ticket, bytes: bytes.into() }]);
     Block { id: BlockId { term: Term(1), height }, bytes }
 }

@@ -32,23 +32,23 @@ impl Rules<'_> {
     #[inline]
     pub(crate) fn authorise(&mut self, nth: usize, batch: &Batch) -> Result<(), Denial> {
         self.authority.signed_by = None;
-        let (policy, keys) = (self.globals.policy, &self.state.keys);
+        let policy = self.globals.policy;
         if self.timeline.is_some_and(|it| it != batch.timeline)
             || batch.requests.is_empty()
             || self.authority.is_founding
         {
             return Ok(());
         }
-        let credential = match keys.slots().get(&(batch.client.member, batch.key)) {
+        let credential = match self.key(batch.sender()) {
             None if policy.requires_signatures => return Err(Denial::Forged),
-            Some(slot) if !keys[*slot].revoked => &keys[*slot].credential,
+            Some(key) if !key.revoked => key.credential,
             _ => return Ok(()),
         };
         match (&batch.annex.signature, credential.public_key) {
             (None, None) if policy.requires_signatures => return Err(Denial::NotPermitted),
             (None, None) => {}
             (Some(signed), Some(_))
-                if self.authority.verdicts.is_signed(nth, batch, credential) =>
+                if self.authority.verdicts.is_signed(nth, batch, &credential) =>
             {
                 if signed.expires.has_passed(self.now) {
                     return Err(Denial::Expired);

@@ -10,15 +10,11 @@
 use kestrel_types::{
     Amount, BLOCK_OFFER_EXPIRIES_MAX, Elapsed, EventKind, LedgerEvent, MemberId,
     OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT, OfferEnd, Operation, Outcome, PaymentId, Reference,
-    Refusal, Request, RulesVersion, Transfer,
+    Refusal, RulesVersion, Transfer,
 };
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
-use crate::{
-    offer_table::OfferRow,
-    state::State,
-    storage::{BURST, Slot},
-};
+use crate::{offer_table::OfferRow, storage::Slot};
 
 /// Open offers take about 150 bytes each, so this many take 1.3 GB.
 const CROWDED_OFFERS: usize = 1 << 23;
@@ -32,8 +28,7 @@ impl Rules<'_> {
         transfer: &Transfer,
         guess: Guess,
     ) -> Verdict {
-        let (offers, member) =
-            (&self.state.offers, self.state.member(sender).expect("it has a key"));
+        let (offers, member) = (&self.state.offers, self.sender(sender));
         let id = id.ok_or(Refusal::InvalidOffer)?;
         require((1..=OFFER_LIFETIME_MS_MAX).contains(&lifetime_ms), Refusal::InvalidLifetime)?;
         let Payment { from, to, amount } = self.check(sender, transfer, guess)?;
@@ -60,7 +55,13 @@ impl Rules<'_> {
     #[inline]
     pub(crate) fn answered_offer(&self, sender: MemberId, answer: &Operation) -> Option<Slot> {
         let (payer, id, _) = answer.answer()?;
-        let slot = self.state.offers.find((self.state.member(payer)?, id))?;
+        // An offer's payer owns its paying account.
+        let is_named =
+            |it: &OfferRow| it.name.1 == id && self.state.accounts[it.from].owner == payer;
+        let slot = match self.state.offers.rows().get(self.guessed.offer as usize) {
+            Some(offer) if is_named(offer) => self.guessed.offer,
+            _ => self.state.offers.find((self.state.member(payer)?, id))?,
+        };
         (self.state.accounts[self.state.offers[slot].to].owner == sender).then_some(slot)
     }
 
@@ -120,43 +121,6 @@ impl Rules<'_> {
         let slot = self.state.member(member).ok_or(Refusal::UnknownMember)?;
         self.state.members.edit(slot).offers_max = Some(offers_max);
         Ok(())
-    }
-
-    /// An answer takes four trips to memory, one after another: to the index, the row, the accounts and their
-    /// positions. This makes each kind of trip for many answers at once, so that they overlap.
-    pub(crate) fn prefetch_offers<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
-        let State { offers, accounts, positions, .. } = &*self.state;
-        if offers.rows().is_empty() {
-            return;
-        }
-        let (index, mut answered) = (offers.slots(), Vec::with_capacity(4 * BURST));
-        requests.filter_map(|it| it.operation.answer()).for_each(|(payer, id, _)| {
-            answered.push((self.state.member(payer).unwrap_or_default(), id));
-        });
-        // The last rows will move into the freed slots. They are not recent while answers outnumber offers.
-        let len = offers.rows().len() as Slot;
-        let moving = len.saturating_sub(answered.len() as Slot)..len;
-        moving.clone().for_each(|slot| offers.prefetch(slot));
-        answered.iter().for_each(|name| index.by_name.prefetch(*name));
-        let mut slots = Vec::with_capacity(answered.len());
-        slots.extend(answered.iter().filter_map(|name| index.by_name.find(*name, |_| true)));
-        for &slot in &slots {
-            offers.prefetch(slot);
-            index.prefetch_links(slot);
-        }
-        for slot in moving {
-            index.by_name.prefetch(offers[slot].name);
-            index.prefetch_neighbours(slot);
-        }
-        for &slot in &slots {
-            accounts.prefetch(offers[slot].from);
-            accounts.prefetch(offers[slot].to);
-            index.prefetch_neighbours(slot);
-        }
-        for &slot in &slots {
-            positions.prefetch(accounts[offers[slot].from].position);
-            positions.prefetch(accounts[offers[slot].to].position);
-        }
     }
 
     #[inline]

@@ -12,8 +12,9 @@ use kestrel_types::{
 
 use super::Rules;
 use crate::{
-    id_table::{IdKey, IdQueue, PAYING_OPERATOR, rows_max},
-    storage::{BURST, Slot},
+    id_index::IdKey,
+    id_table::{IdQueue, PAYING_OPERATOR, rows_max},
+    storage::Slot,
 };
 
 impl Rules<'_> {
@@ -27,7 +28,7 @@ impl Rules<'_> {
     ) -> Result<(), Effect> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
-        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
+        let key = (self.sender(batch.client.member), payment.id);
         // An open offer may have outlived both the table and the retained history.
         let is_taken = if batch.client.member == MemberId::OPERATOR
             && self.version >= RulesVersion::V3
@@ -65,7 +66,7 @@ impl Rules<'_> {
         self.check_id(batch, at, barred)?;
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
-        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
+        let key = (self.sender(batch.client.member), payment.id);
         if let Some(sent) = operation.as_return() {
             self.original = self.weigh_evidence(sent, batch.annex.evidence(at))?;
         }
@@ -117,22 +118,5 @@ impl Rules<'_> {
         let (created, now) = (u64::from(payment.created_s) * 1_000_000, self.now.0);
         (now.saturating_sub(age)..=now.saturating_add(lead)).contains(&created)
             && created > self.globals.payment_ids.forgotten_date.0.saturating_add(lead)
-    }
-
-    /// Starts to fetch the index entries that a block's ids will need, so that those trips to memory overlap.
-    pub(crate) fn prefetch_ids<'a>(&self, sent: impl Iterator<Item = (MemberId, &'a [Request])>) {
-        let mut keys = Vec::new();
-        for (member, requests) in sent {
-            let Some(payer) = self.state.member(member) else { continue };
-            keys.reserve(requests.len().max(BURST));
-            let ids = requests.iter().filter_map(|request| request.operation.payment_id());
-            ids.for_each(|id| keys.push((payer, id)));
-        }
-        let (table, offers) = (&self.state.payment_ids, &self.state.offers.slots().by_name);
-        for &key in &keys {
-            table.slots().prefetch(key);
-            offers.prefetch(key);
-        }
-        table.prefetch_oldest(&self.globals.payment_ids, keys.len());
     }
 }

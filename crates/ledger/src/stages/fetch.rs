@@ -1,106 +1,156 @@
 //! Bringing a block's rows into the cache before the rules need them. None of this bears on any result.
 //!
-//! A transfer's trips to memory depend on each other, and those of different transfers do not. So each step
-//! is taken for many transfers at once, and the processor overlaps their misses.
+//! A request's trips to memory depend on each other, and those of different requests do not. So the requests go in
+//! windows. Before the rules take one, each of the next few is taken a step further, and the processor overlaps all
+//! those misses. An answer takes the most steps: to the index, its offer, the accounts and their positions.
 
-use kestrel_types::{Batch, Request};
+use std::ops::Range;
 
+use kestrel_types::{Batch, Identity};
+
+use super::forecast::{Forecast, Mark, Sender, WINDOW};
 use crate::{
-    rules::{Guess, Rules},
+    id_index::IdHash,
+    rules::Rules,
     state::State,
-    storage::{BURST, Slot, prefetch},
+    storage::{NO_SLOT, Slot, prefetch},
 };
 
-/// Each transfer names two accounts.
-const TRANSFERS_AT_ONCE: usize = BURST / 2;
+/// How many windows ahead of the rules the first step is taken.
+const DEPTH: usize = 3;
 
-/// Batches are fetched for until they hold this many requests. What a whole block needs would not stay
-/// in the cache.
-const REQUESTS_AT_ONCE: usize = 2 * BURST;
-
-/// Fetches the first of `batches`, with their keys, members, ranges, payment ids and offers. Returns how
-/// many batches that was.
-pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch]) -> usize {
-    let State { keys, members, ranges, .. } = &*rules.state;
-    let mut requests = 0;
-    let last = batches.iter().position(|batch| {
-        requests += batch.requests.len();
-        requests >= REQUESTS_AT_ONCE
-    });
-    let window = last.map_or(batches, |last| &batches[..=last]);
-    let batches = || window.iter();
-    batches().flat_map(|batch| batch.requests.iter().take(4)).for_each(prefetch);
-    let key = |batch: &Batch| keys.slots().get(&(batch.client.member, batch.key));
-    batches().filter_map(key).for_each(|slot| keys.prefetch(*slot));
-    let member = |batch: &Batch| members.slots().by_id.get(&batch.client.member);
-    batches().filter_map(member).for_each(|slot| members.prefetch(*slot));
-    let range = |batch: &Batch| rules.highest_range(batch.client);
-    batches().filter_map(range).for_each(|slot| ranges.prefetch(slot));
-    fetch_requests(rules, batches().map(|batch| (batch, first_requests(&batch.requests))));
-    window.len()
+/// Follows the rules through one block.
+pub(super) struct Fetcher<'a> {
+    forecast: &'a Forecast,
+    batches: &'a [Batch],
+    /// By batch: the slot of its key.
+    keys: Vec<Slot>,
+    /// By request: where the offer that it answers was.
+    offers: Vec<Slot>,
+    /// The last of the oldest ids that has been fetched for, if new ids overwrite old ones.
+    oldest_id: Option<Slot>,
+    /// The hashes of those of the last step.
+    oldest_ids: Vec<IdHash>,
+    /// The offers from this slot on are new, or have been fetched for.
+    moving: usize,
 }
 
-/// Fetches for the next requests of a large batch, if those before `at` were all that had been fetched for.
-#[inline]
-pub(super) fn fetch_within(rules: &Rules<'_>, batch: &Batch, at: usize) {
-    if at > 0 && at.is_multiple_of(REQUESTS_AT_ONCE) {
-        fetch_requests(rules, [(batch, first_requests(&batch.requests[at..]))].into_iter());
-    }
-}
-
-fn first_requests(requests: &[Request]) -> &[Request] {
-    &requests[..requests.len().min(REQUESTS_AT_ONCE)]
-}
-
-/// Fetches the payment ids and offers of some requests of each of some batches.
-#[inline(never)]
-fn fetch_requests<'a>(
-    rules: &Rules<'_>,
-    parts: impl Iterator<Item = (&'a Batch, &'a [Request])> + Clone,
-) {
-    // Another thread may have decoded the block, and a request with an id lies in two more allocations.
-    let searched = || parts.clone().filter(|(batch, _)| batch.annex.absent_through.0 > 0);
-    let identified =
-        || searched().flat_map(|(_, requests)| requests).filter_map(|it| it.operation.identified());
-    identified().for_each(prefetch);
-    identified().for_each(|it| {
-        let reference = it.operation.transfers().first().and_then(|it| it.reference.as_deref());
-        reference.and_then(|text| text.as_bytes().first()).inspect(|byte| prefetch(*byte));
-    });
-    rules.prefetch_ids(searched().map(|(batch, requests)| (batch.client.member, requests)));
-    rules.prefetch_offers(parts.flat_map(|(_, requests)| requests));
-}
-
-/// Fetches the accounts of a block's transfers, and then their owners' positions.
-pub(super) struct PartyFetcher<'a> {
-    /// Those whose accounts are on their way.
-    arriving: &'a [Guess],
-    /// All that follow.
-    later: &'a [Guess],
-}
-
-impl<'a> PartyFetcher<'a> {
-    pub(super) fn new(state: &State, guesses: &'a [Guess]) -> Self {
-        let mut fetcher = Self { arriving: &[], later: guesses };
-        fetcher.step(state);
+impl<'a> Fetcher<'a> {
+    pub(super) fn new(rules: &Rules<'_>, forecast: &'a Forecast, batches: &'a [Batch]) -> Self {
+        let ids = rules.globals.payment_ids;
+        let mut fetcher = Self {
+            forecast,
+            batches,
+            keys: vec![NO_SLOT; batches.len()],
+            offers: vec![NO_SLOT; forecast.requests],
+            oldest_id: ids.has_forgotten().then_some(ids.newest_slot),
+            oldest_ids: Vec::new(),
+            moving: rules.state.offers.rows().len(),
+        };
+        (0..=DEPTH).for_each(|newest| fetcher.step(rules, newest));
         fetcher
     }
 
-    /// Stays ahead of the rules, which have so many transfers `left`.
+    /// Tells the rules where the rows of the `nth` batch's sender probably are. Returns whether it has numbers.
     #[inline]
-    pub(super) fn keep_ahead(&mut self, state: &State, left: usize) {
-        while self.arriving.len() + self.later.len() > left.saturating_sub(TRANSFERS_AT_ONCE / 4) {
-            self.step(state);
-        }
+    pub(super) fn begin_batch(&self, rules: &mut Rules<'_>, nth: usize) -> bool {
+        let Sender { member, has_numbers, .. } = self.forecast.senders[nth];
+        (rules.guessed.member, rules.guessed.key) = (member, self.keys[nth]);
+        has_numbers
     }
 
+    /// Likewise for the request at `index`, and stays ahead of it.
+    #[inline]
+    pub(super) fn begin_request(&mut self, rules: &mut Rules<'_>, index: usize) {
+        if index > 0 && index.is_multiple_of(WINDOW) {
+            self.step(rules, index / WINDOW + DEPTH);
+        }
+        rules.guessed.offer = self.offers[index];
+    }
+
+    /// Takes the first step for the `newest` window, and the next for each of those before it.
     #[inline(never)]
-    fn step(&mut self, State { accounts, positions, .. }: &State) {
-        let (next, later) = self.later.split_at(self.later.len().min(TRANSFERS_AT_ONCE));
-        let account = |slot: &Slot| accounts.rows().get(*slot as usize);
-        let arrived = self.arriving.as_flattened().iter().filter_map(account);
-        arrived.for_each(|account| positions.prefetch(account.position));
-        next.as_flattened().iter().for_each(|slot| accounts.prefetch(*slot));
-        *self = Self { arriving: next, later };
+    fn step(&mut self, rules: &Rules<'_>, newest: usize) {
+        let Forecast { guesses, ids, answers, addresses, marks, .. } = self.forecast;
+        let State { accounts, positions, offers, payment_ids, members, .. } = &*rules.state;
+        // The part of a list that belongs to the window which is so far ahead of the rules.
+        let part = |ahead: usize, list: fn(&Mark) -> usize| {
+            let window = (newest + ahead).checked_sub(DEPTH).and_then(|it| marks.get(it..it + 2));
+            window.map_or(0..0, |ends| list(&ends[0])..list(&ends[1]))
+        };
+        let parties = |ahead| guesses[part(ahead, |it| it.guesses)].as_flattened();
+        let (ids, answers) = (
+            |ahead| &ids[part(ahead, |it| it.ids)],
+            |ahead| &answers[part(ahead, |it| it.answers)],
+        );
+        let (by_id, by_name) = (payment_ids.slots(), &offers.slots().by_name);
+
+        for (hash, index) in answers(2) {
+            let Some(slot) = by_name.find(*hash, |_| true) else { continue };
+            self.offers[*index as usize] = slot;
+            offers.prefetch(slot);
+            offers.slots().prefetch(slot);
+        }
+        let answered = |ahead| {
+            answers(ahead)
+                .iter()
+                .filter_map(|(_, index)| offers.rows().get(self.offers[*index as usize] as usize))
+        };
+        let position = |slot: Slot| {
+            accounts.rows().get(slot as usize).inspect(|it| positions.prefetch(it.position))
+        };
+        parties(0).iter().for_each(|slot| _ = position(*slot));
+        answered(0).for_each(|offer| _ = [offer.from, offer.to].map(position));
+        ids(0).iter().chain(&self.oldest_ids).for_each(|hash| by_id.prefetch_overflow(*hash));
+
+        parties(1).iter().for_each(|slot| accounts.prefetch(*slot));
+        for offer in answered(1) {
+            accounts.prefetch(offer.from);
+            accounts.prefetch(offer.to);
+            members.rows().get(offer.name.0 as usize).inspect(|it| prefetch(&it.limits.suspended));
+        }
+        for hash in ids(1) {
+            by_id.prefetch(*hash);
+            by_name.prefetch(*hash);
+        }
+        answers(3).iter().for_each(|(hash, _)| by_name.prefetch(*hash));
+        addresses[part(1, |it| it.addresses)].iter().for_each(|address| address.prefetch());
+
+        self.fetch_oldest_ids(rules.state, ids(1).len());
+        self.fetch_moving_offers(rules.state, answers(0).len() + answers(1).len());
+        self.fetch_senders(rules, part(1, |it| it.senders));
+    }
+
+    /// Each new id overwrites the oldest, which leaves the index.
+    fn fetch_oldest_ids(&mut self, State { payment_ids, .. }: &State, count: usize) {
+        let Some(slot) = &mut self.oldest_id else { return };
+        self.oldest_ids.clear();
+        self.oldest_ids.extend((0..count).map(|_| IdHash::of(payment_ids.advance(slot))));
+        self.oldest_ids.iter().for_each(|hash| payment_ids.slots().prefetch(*hash));
+    }
+
+    /// The last offers move into the slots that answers free. They are not recent while answers outnumber offers.
+    fn fetch_moving_offers(&mut self, State { offers, .. }: &State, answers: usize) {
+        let lowest = offers.rows().len().saturating_sub(answers).min(self.moving);
+        for offer in offers.rows().iter().take(self.moving).skip(lowest) {
+            offers.slots().by_name.prefetch(IdHash::of(offer.name));
+        }
+        self.moving = lowest;
+    }
+
+    fn fetch_senders(&mut self, rules: &Rules<'_>, batches: Range<usize>) {
+        let State { keys, members, ranges, .. } = &*rules.state;
+        for nth in batches {
+            let Sender { identity: Identity { member: id, key }, member, has_numbers } =
+                self.forecast.senders[nth];
+            self.keys[nth] = keys.slots().get(&(id, key)).copied().unwrap_or(NO_SLOT);
+            keys.prefetch(self.keys[nth]);
+            members.prefetch(member);
+            if has_numbers {
+                rules
+                    .highest_range(self.batches[nth].client)
+                    .inspect(|slot| ranges.prefetch(*slot));
+            }
+        }
     }
 }

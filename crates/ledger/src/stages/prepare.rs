@@ -2,20 +2,19 @@
 
 use std::sync::Arc;
 
-use kestrel_types::{AccountId, Block, Body, Height, RulesVersion};
+use kestrel_types::{Block, Body, Height, MemberId, RulesVersion};
 
-use super::Task;
+use super::{Task, forecast::Forecast};
 use crate::{
     parallelism::Pool,
-    rules::Guess,
     signatures::{PendingChecks, Signers},
-    storage::Directory,
+    storage::{Directory, Hashed},
 };
 
-/// A block that has been decoded, with a guess for each transfer that it names, in order.
+/// A block that has been decoded.
 pub(crate) struct Prepared {
     pub(crate) body: Arc<Body>,
-    pub(crate) guesses: Vec<Guess>,
+    pub(crate) forecast: Forecast,
     pub(crate) signatures: PendingChecks,
 }
 
@@ -23,23 +22,17 @@ pub(crate) struct Prepared {
 #[derive(Clone)]
 pub(crate) struct Preparer {
     pub(crate) directory: Directory,
+    pub(crate) members: Arc<Hashed<MemberId>>,
     pub(crate) signers: Signers,
     pub(crate) pool: Arc<Pool>,
 }
 
 impl Prepared {
     fn new(block: &Block, rules: RulesVersion, preparer: &Preparer) -> Self {
-        let Preparer { directory, signers, pool } = preparer;
+        let Preparer { directory, members, signers, pool } = preparer;
         let body = Arc::new(block.open(rules));
         let signatures = signers.begin(&body, pool);
-        let mut ids: Vec<[AccountId; 2]> =
-            Vec::with_capacity(body.batches.iter().map(|batch| batch.requests.len()).sum());
-        body.requests().for_each(|(_, request)| {
-            ids.extend(request.operation.transfers().iter().map(|one| [one.from, one.to]));
-        });
-        let mut guesses = vec![Guess::default(); ids.len()];
-        directory.guess(ids.as_flattened(), guesses.as_flattened_mut());
-        Self { body, guesses, signatures }
+        Self { forecast: Forecast::new(&body, directory, members), body, signatures }
     }
 }
 

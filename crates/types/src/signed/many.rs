@@ -31,18 +31,23 @@ impl Level {
 
 impl Batch {
     /// The [`signed_message`](Self::signed_message) of each batch, with its salt and its expiry.
-    pub fn signed_messages(cluster: ClusterId, all: &[(&Self, Digest, Expiry)]) -> Vec<SignedMessage> {
+    pub fn signed_messages(
+        cluster: ClusterId,
+        all: &[(&Self, Digest, Expiry)],
+    ) -> Vec<SignedMessage> {
         let count = all.iter().map(|(batch, ..)| batch.requests.len()).sum();
         let inputs = Message(Vec::with_capacity(128 * count));
         let mut level = Level { inputs, ends: Vec::with_capacity(count) };
-        let hashers = || all.iter().map(|(it, salt, _)| (*it, RequestHasher::new(*salt, it.client.number)));
+        let hashers =
+            || all.iter().map(|(it, salt, _)| (*it, RequestHasher::new(*salt, it.client.number)));
 
         // For each request, the position of its stamp. A request with details shares its stamp with no other.
         let (mut stamped, mut detailed) = (Vec::with_capacity(count), Vec::new());
         for (batch, hasher) in hashers() {
             let mut before = None;
             for request in &batch.requests {
-                if !before.replace(request).is_some_and(|before| share_their_stamp(before, request)) {
+                if !before.replace(request).is_some_and(|before| share_their_stamp(before, request))
+                {
                     level.push(|to| hasher.write_own_stamp(to, request));
                 }
                 stamped.push(level.ends.len() - 1);
@@ -52,7 +57,9 @@ impl Batch {
         let mut stamps = level.finish();
 
         Detailed::hash_all(detailed.iter().map(|(_, it)| *it));
-        detailed.iter().for_each(|(at, it)| level.push(|to| write_salted(to, &stamps[*at], it.hash())));
+        detailed
+            .iter()
+            .for_each(|(at, it)| level.push(|to| write_salted(to, &stamps[*at], it.hash())));
         detailed.iter().zip(level.finish()).for_each(|((at, _), salted)| stamps[*at] = salted);
 
         let mut stamped = stamped.into_iter();
@@ -84,7 +91,10 @@ mod tests {
 
     fn request(random: &mut StdRng) -> Request {
         let reference = Some("r".repeat(random.random_range(0..=TEXT_BYTES_MAX)).into());
-        let transfer = Transfer { reference, ..Transfer::new(AccountId(1), AccountId(2), Amount(random.random())) };
+        let transfer = Transfer {
+            reference,
+            ..Transfer::new(AccountId(1), AccountId(2), Amount(random.random()))
+        };
         let (id, details) = (PaymentId(random.random()), vec![7; random.random_range(0..400)]);
         let operation = match random.random_range(0..5) {
             0 => Operation::Transfer(transfer),
@@ -100,18 +110,23 @@ mod tests {
     fn batches_together_have_the_messages_that_they_have_alone() {
         let random = &mut StdRng::seed_from_u64(1);
         for count in 0..40 {
-            let batches = Vec::from_iter((0..count).map(|nth| Batch {
-                client: ClientId { member: MemberId(nth), number: nth % 2 },
-                key: KeyId(1),
-                timeline: TimelineId(nth % 3),
-                requests: (0..[0, 1, 5, 32, 33, 70][random.random_range(0..6)]).map(|_| request(random)).collect(),
-                annex: Annex::default(),
+            let batches = Vec::from_iter((0..count).map(|nth| {
+                Batch {
+                    client: ClientId { member: MemberId(nth), number: nth % 2 },
+                    key: KeyId(1),
+                    timeline: TimelineId(nth % 3),
+                    requests: (0..[0, 1, 5, 32, 33, 70][random.random_range(0..6)])
+                        .map(|_| request(random))
+                        .collect(),
+                    annex: Annex::default(),
+                }
             }));
             let terms = |batch: &Batch| (Digest([batch.client.member.0 as u8; 32]), Expiry(count));
             // Copies have hashed no details yet.
             let (cluster, copies) = (ClusterId::default(), batches.clone());
             let all = Vec::from_iter(copies.iter().map(|it| (it, terms(it).0, terms(it).1)));
-            let alone = batches.iter().map(|it| it.signed_message(cluster, terms(it).0, terms(it).1));
+            let alone =
+                batches.iter().map(|it| it.signed_message(cluster, terms(it).0, terms(it).1));
             assert!(alone.eq(Batch::signed_messages(cluster, &all)), "{count} batches");
         }
     }
