@@ -6,7 +6,7 @@
 
 use std::{borrow::Borrow, sync::Arc};
 
-use kestrel_ed25519::{Rule, Signed, Verifier};
+use kestrel_ed25519::{Signed, Verifier};
 use kestrel_types::{
     Batch, ClusterId, Credential, Digest, MemberId, Operation, Policy, PublicKey, Role, Signature,
     SignedMessage,
@@ -80,7 +80,7 @@ impl Unverified {
             Some(key) if key.checked().is_none() => Err(Refusal::BadRegistration),
             _ => Ok(()),
         };
-        all().zip(Verifier::shared().verify(Rule::Strict, &signed)).map(verdict).collect()
+        all().zip(Verifier::shared().admit(&signed)).map(verdict).collect()
     }
 }
 

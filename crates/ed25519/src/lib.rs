@@ -16,6 +16,7 @@ pub mod differential;
 mod engine;
 mod field;
 mod library;
+mod memo;
 mod sha;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ use std::sync::LazyLock;
 
 use ed25519_dalek::Signature;
 
-use self::{cache::Cache, comb::Equation};
+use self::{cache::Cache, comb::Equation, memo::Memo};
 pub use self::{engine::Engine, sha::sha256_each};
 
 /// The most keys that have tables at one time. Each takes 16 KiB, so all take 512 MiB.
@@ -54,12 +55,13 @@ pub enum Rule {
 pub struct Verifier {
     engine: Engine,
     tables: Cache,
+    admitted: Memo,
 }
 
 impl Verifier {
     /// One that keeps at most this many tables.
     pub fn new(engine: Engine, tables_max: usize) -> Self {
-        Self { engine, tables: Cache::new(tables_max) }
+        Self { engine, tables: Cache::new(tables_max), admitted: Memo::default() }
     }
 
     /// The one that the whole process shares, so that its gateway and its ledgers need one table for a key.
@@ -87,6 +89,30 @@ impl Verifier {
         for (verdict, signed) in verdicts.iter_mut().zip(all) {
             *verdict = *verdict || library::verify(rule, signed);
         }
+        verdicts
+    }
+
+    /// Whether each signature is valid by the strict rule. It remembers those that are, for a while.
+    pub fn admit(&self, all: &[Signed<'_>]) -> Vec<bool> {
+        let verdicts = self.verify(Rule::Strict, all);
+        all.iter()
+            .zip(&verdicts)
+            .filter(|(_, is_valid)| **is_valid)
+            .for_each(|(it, _)| self.admitted.remember(it));
+        verdicts
+    }
+
+    /// As [`verify`](Self::verify), but it does not check again what it remembers to have [admitted](Self::admit).
+    pub fn verify_unless_admitted(&self, rule: Rule, all: &[Signed<'_>]) -> Vec<bool> {
+        let mut verdicts = Vec::from_iter(all.iter().map(|it| self.admitted.holds(it)));
+        let unknown =
+            all.iter().zip(&verdicts).filter(|(_, is_known)| !**is_known).map(|(it, _)| *it);
+        let rest = self.verify(rule, &Vec::from_iter(unknown));
+        verdicts
+            .iter_mut()
+            .filter(|it| !**it)
+            .zip(rest)
+            .for_each(|(verdict, is_valid)| *verdict = is_valid);
         verdicts
     }
 

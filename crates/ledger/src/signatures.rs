@@ -116,7 +116,8 @@ impl Signers {
             message,
             signature: &signed.signature,
         });
-        let are_valid = Verifier::shared().verify(Rule::Zip215, &Vec::from_iter(signed));
+        let are_valid =
+            Verifier::shared().verify_unless_admitted(Rule::Zip215, &Vec::from_iter(signed));
         let mut verdicts = vec![None; batches.len()];
         for (&(position, _, signer, _), is_valid) in checks.iter().zip(are_valid) {
             verdicts[position] = Some((*signer, is_valid));

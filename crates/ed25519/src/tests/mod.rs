@@ -150,3 +150,31 @@ fn a_full_cache_stays_at_its_bound_changes_no_verdict_and_takes_in_a_busy_key() 
         assert!(tables_max == 0 || verifier.accepted_by_tables(&[busy; 9])[7..] == [true; 2]);
     }
 }
+
+#[test]
+fn an_admitted_signature_vouches_for_no_other_key_message_or_signature() {
+    use ed25519_dalek::{Signer, SigningKey};
+
+    let (signer, message) = (SigningKey::from_bytes(&random(0)), random::<47>(1));
+    let sound =
+        [&signer.verifying_key().to_bytes()[..], &message, &signer.sign(&message).to_bytes()]
+            .concat();
+    let changed = |at: usize| {
+        let mut bytes = sound.clone();
+        bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1);
+        (Signature::from_slice(&bytes[79..]).unwrap(), bytes)
+    };
+    // Only the last is unchanged.
+    let cases = Vec::from_iter((0..=sound.len()).map(changed));
+    let all = Vec::from_iter(cases.iter().map(|(signature, bytes)| Signed {
+        key: bytes.first_chunk().unwrap(),
+        message: &bytes[32..79],
+        signature,
+    }));
+    let expected = Vec::from_iter((0..all.len()).map(|nth| nth == sound.len()));
+    let verifier = Verifier::new(Engine::best(), 1);
+    assert!(!all.iter().any(|it| verifier.admitted.holds(it)));
+    assert_eq!(verifier.admit(&all), expected);
+    assert_eq!(Vec::from_iter(all.iter().map(|it| verifier.admitted.holds(it))), expected);
+    assert_eq!(verifier.verify_unless_admitted(Rule::Zip215, &all), expected);
+}
