@@ -8,7 +8,7 @@
 
 use kestrel_types::{
     Height, ID_ROWS_MAX, IdWindow, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId, RulesVersion,
-    Timestamp,
+    Timestamp, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,14 @@ impl Row for IdRow {
         self.key
     }
 
+    #[inline]
+    fn encode(&self, _: &Self, bytes: &mut Vec<u8>) {
+        codec::put_number(self.key.0.into(), bytes);
+        bytes.extend_from_slice(&self.key.1.0);
+        codec::put_number(self.next.into(), bytes);
+    }
+
+    #[inline]
     fn leaf(&self) -> Self::Leaf {
         let Self { key: (payer, id), next } = *self;
         leaf([payer.into(), next.into()], &id.0)

@@ -94,6 +94,29 @@ pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     Some(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
 }
 
+/// As [`encode_into`] for a number, with no branch on its length up to eight bytes.
+#[inline(always)]
+pub fn put_number(number: u64, bytes: &mut Vec<u8>) {
+    if number >> 56 != 0 {
+        return encode_into(&number, bytes);
+    }
+    // Opens a gap after each group of seven bits.
+    let word = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let last = (word | 1).ilog2() / 8;
+    let (continued, end) =
+        (0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1), bytes.len() + last as usize + 1);
+    bytes.extend_from_slice(&(word | continued).to_le_bytes());
+    bytes.truncate(end);
+}
+
+/// The same for a signed number.
+#[inline(always)]
+pub fn put_signed(number: i64, bytes: &mut Vec<u8>) {
+    put_number((number << 1 ^ number >> 63).cast_unsigned(), bytes);
+}
+
 /// As [`take_number`] for 32 bits, which take at most five bytes.
 #[inline(always)]
 pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
@@ -110,4 +133,20 @@ pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
 #[cold]
 fn take_long_number(bytes: &[u8]) -> Option<(u64, &[u8])> {
     decode_prefix(bytes).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_length_are_put_as_they_are_encoded() {
+        let near = |bit| [(1u64 << bit) - 1, 1 << bit, 0x9e37_79b9_7f4a_7c15 >> bit, !0 << bit];
+        for number in (0..64).flat_map(near) {
+            let mut bytes = vec![7];
+            put_number(number, &mut bytes);
+            put_signed(number.cast_signed(), &mut bytes);
+            assert_eq!(bytes, encode(&(7u8, number, number.cast_signed())));
+        }
+    }
 }

@@ -12,6 +12,9 @@ use kestrel_types::{
 
 use super::{CHUNK_ROWS, ChunkDigest, Row};
 
+/// Room for an encoded account or id.
+const ROW_BYTES_USUAL: usize = 24;
+
 /// The slots of one chunk of a table of `len` rows.
 pub(crate) fn chunk_slots(chunk: usize, len: usize) -> Range<usize> {
     chunk * CHUNK_ROWS..len.min((chunk + 1) * CHUNK_ROWS)
@@ -19,9 +22,9 @@ pub(crate) fn chunk_slots(chunk: usize, len: usize) -> Range<usize> {
 
 /// Encodes the rows at these offsets of a chunk. Each stands alone, so that deltas can be joined end to end.
 pub(super) fn encode_delta<R: Row>(offsets: &[u16], rows: &[R]) -> Vec<u8> {
-    let (mut bytes, blank) = (Vec::new(), R::blank());
+    let (mut bytes, blank) = (Vec::with_capacity(rows.len() * ROW_BYTES_USUAL), R::blank());
     for (offset, row) in offsets.iter().zip(rows) {
-        codec::encode_into(offset, &mut bytes);
+        codec::put_number((*offset).into(), &mut bytes);
         row.encode(&blank, &mut bytes);
     }
     bytes
@@ -40,7 +43,8 @@ pub(crate) trait AnyChunk: Send {
 
 impl<R: Row, Rows: DerefMut<Target = [R]> + Send> AnyChunk for Rows {
     fn encode(&self) -> Vec<u8> {
-        let (mut bytes, mut before) = (Vec::new(), &R::blank());
+        let (mut bytes, mut before) =
+            (Vec::with_capacity(self.len() * ROW_BYTES_USUAL), &R::blank());
         for row in self.iter() {
             row.encode(mem::replace(&mut before, row), &mut bytes);
         }

@@ -28,7 +28,9 @@ pub(super) fn deltas<D: Disk>(
     parent: &SnapshotFile<D>,
     earlier: &Manifest,
 ) -> Vec<Option<Delta>> {
-    let delta = |index| checkpoint.delta(index, parent.height(), earlier);
+    // A full table of ids is overwritten chunk by chunk. Those leave no delta, and so call for no other rewrite.
+    let delta =
+        |index| checkpoint.delta(index, parent.height(), earlier).filter(|it| !it.is_large());
     let mut deltas: Vec<_> = (0..checkpoint.manifest().chunks()).map(delta).collect();
     let changed_chunks: f64 = deltas.iter().flatten().map(Delta::share).sum();
     let rewrites = (changed_chunks * REWRITES_PER_CHANGE) as usize;
