@@ -34,7 +34,7 @@ pub(crate) struct IdHash {
 }
 
 impl IdHash {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn of((payer, id): IdKey) -> Self {
         /// Seeded at random, since members choose the ids.
         static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(Default::default);
@@ -125,19 +125,19 @@ impl IdIndex {
 }
 
 impl Index<IdKey> for IdIndex {
-    #[inline]
+    #[inline(always)]
     fn insert(&mut self, key: IdKey, slot: Slot) {
         let hash = IdHash::of(key);
         self.0[usize::from(hash.shard)].insert(hash, slot);
     }
 
-    #[inline]
+    #[inline(always)]
     fn remove(&mut self, key: IdKey, slot: Slot) {
         let IdHash { shard, tag } = IdHash::of(key);
         self.0[usize::from(shard)].remove(tag, slot);
     }
 
-    #[inline]
+    #[inline(always)]
     fn moved(&mut self, key: IdKey, from: Slot, to: Slot) {
         let IdHash { shard, tag } = IdHash::of(key);
         let shard = &mut self.0[usize::from(shard)];

@@ -91,7 +91,7 @@ pub(crate) struct IdQueue<'a> {
 
 impl IdQueue<'_> {
     /// Adds an id as the newest, even if an older row has it too.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn remember(&mut self, key: IdKey, height: Height, now: Timestamp) {
         if std::mem::replace(&mut self.window.newest_height, height) != height {
             self.append(IdRow::marker_key(height, now), now);
@@ -99,7 +99,7 @@ impl IdQueue<'_> {
         self.append(key, now);
     }
 
-    #[inline]
+    #[inline(always)]
     fn append(&mut self, key: IdKey, now: Timestamp) {
         let newest = self.window.newest_slot;
         let Some(oldest) = self.table.rows().get(newest as usize).map(|row| row.next) else {
@@ -117,7 +117,7 @@ impl IdQueue<'_> {
     }
 
     /// Gives up the oldest row, if it may go. An id may, since its block's marker has gone.
-    #[inline]
+    #[inline(always)]
     fn forget(&mut self, oldest: Slot, now: Timestamp) -> bool {
         let Some((height, date)) = self.table[oldest].marked_block() else { return true };
         let may_go = self.table.rows().len() >= self.rows_max
@@ -130,7 +130,7 @@ impl IdQueue<'_> {
 }
 
 impl Table<IdRow> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn holds(&self, key: IdKey) -> bool {
         self.slots().find(IdHash::of(key), |slot| self[slot].key == key).is_some()
     }

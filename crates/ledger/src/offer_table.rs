@@ -44,7 +44,7 @@ impl Row for OfferRow {
         Self::default()
     }
 
-    #[inline]
+    #[inline(always)]
     fn key(&self) -> Self::Key {
         (self.name, (self.expires, self.made_at))
     }
@@ -130,7 +130,7 @@ impl OfferIndex {
 }
 
 impl Index<(IdKey, Cohort)> for OfferIndex {
-    #[inline]
+    #[inline(always)]
     fn insert(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.insert(name, slot);
         *grown(&mut self.counts, name.0) += 1;
@@ -144,7 +144,7 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
         list.len += 1;
     }
 
-    #[inline]
+    #[inline(always)]
     fn remove(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.remove(name, slot);
         self.counts[name.0 as usize] -= 1;
@@ -157,7 +157,7 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn moved(&mut self, (name, _): (IdKey, Cohort), from: Slot, to: Slot) {
         self.by_name.moved(name, from, to);
         let place @ (number, position) = self.places[from as usize];
@@ -175,7 +175,7 @@ fn grown<T: Clone + Default>(items: &mut Vec<T>, slot: Slot) -> &mut T {
 }
 
 impl Table<OfferRow> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find(&self, name: IdKey) -> Option<Slot> {
         self.slots().by_name.find(IdHash::of(name), |slot| self[slot].name == name)
     }

@@ -14,7 +14,10 @@ use kestrel_types::{
 };
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
-use crate::{offer_table::OfferRow, storage::Slot};
+use crate::{
+    offer_table::OfferRow,
+    storage::{ROOM_AHEAD, Slot, prefetch_room},
+};
 
 /// Open offers take about 150 bytes each, so this many take 1.3 GB.
 const CROWDED_OFFERS: usize = 1 << 23;
@@ -44,15 +47,14 @@ impl Rules<'_> {
         let expires = Elapsed(self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000));
         let (made_at, reference) = (self.height, Reference::new(transfer.reference.as_deref()));
         let offer = OfferRow { name: (member, id), from, to, amount, expires, made_at, reference };
-        self.state.offers.push(offer);
-        let event = self.event_of(&offer, EventKind::Offered { id, lifetime_ms });
-        self.reserve(from, event.payer != event.payee, amount);
-        self.events.push(event);
+        self.reserve(from, self.is_external(Payment { from, to: Some(to), amount }), amount);
+        let slot = self.state.offers.push(offer);
+        self.push_event(slot, EventKind::Offered { id, lifetime_ms });
         Ok(())
     }
 
     /// The open offer that `answer` names, if it was made to `sender`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn answered_offer(&self, sender: MemberId, answer: &Operation) -> Option<Slot> {
         let (payer, id, _) = answer.answer()?;
         // An offer's payer owns its paying account.
@@ -83,8 +85,7 @@ impl Rules<'_> {
             OfferEnd::Accepted if !can_settle => OfferEnd::Cancelled,
             _ => asked,
         };
-        let event = self.end_offer(slot, end);
-        self.events.push(event);
+        self.end_offer(slot, end);
         if end == OfferEnd::Accepted {
             self.pay(Payment { from, to: Some(to), amount });
         }
@@ -103,16 +104,15 @@ impl Rules<'_> {
     ) {
         let Some(slot) = self.answered_offer(sender, operation) else { return };
         let is_late = refusal == Refusal::OfferExpired;
-        let event =
-            self.end_offer(slot, if is_late { OfferEnd::Expired } else { OfferEnd::Cancelled });
-        self.events.push(event);
+        self.end_offer(slot, if is_late { OfferEnd::Expired } else { OfferEnd::Cancelled });
     }
 
     /// Ends offers whose time has come. A block does this before its first request.
     pub(crate) fn expire_offers(&mut self, events: &mut Vec<LedgerEvent>) {
         for name in self.state.offers.due(self.globals.elapsed, BLOCK_OFFER_EXPIRIES_MAX) {
             let slot = self.state.offers.find(name).expect("it is open");
-            events.push(self.end_offer(slot, OfferEnd::Expired));
+            self.end_offer(slot, OfferEnd::Expired);
+            events.extend(self.events.pop());
         }
     }
 
@@ -123,24 +123,27 @@ impl Rules<'_> {
         Ok(())
     }
 
-    #[inline]
-    fn end_offer(&mut self, slot: Slot, end: OfferEnd) -> LedgerEvent {
-        let offer @ &OfferRow { name: name @ (_, id), from, amount, made_at, .. } =
-            &self.state.offers[slot];
-        let event = self.event_of(offer, EventKind::OfferEnded(id, end));
+    /// Ends an offer, with its event.
+    #[inline(always)]
+    fn end_offer(&mut self, slot: Slot, end: OfferEnd) {
+        let OfferRow { name: name @ (_, id), from, to, amount, made_at, .. } =
+            self.state.offers[slot];
+        self.push_event(slot, EventKind::OfferEnded(id, end));
         self.state.offers.swap_remove(slot);
-        self.reserve(from, event.payer != event.payee, -amount);
+        self.reserve(from, self.is_external(Payment { from, to: Some(to), amount }), -amount);
         // A repeat that is on its way has found neither the offer nor this end in the history.
         if made_at < self.globals.floor && self.version >= RulesVersion::V3 {
             self.remember_id(self.key_of_payment(name));
         }
-        event
     }
 
-    #[inline]
-    fn event_of(&self, offer: &OfferRow, kind: EventKind) -> LedgerEvent {
+    #[inline(always)]
+    fn push_event(&mut self, slot: Slot, kind: EventKind) {
+        let offer = &self.state.offers[slot];
         let (from, to) = (&self.state.accounts[offer.from], &self.state.accounts[offer.to]);
-        LedgerEvent {
+        prefetch_room(&mut self.events, ROOM_AHEAD / 2);
+        // Unlike `push`, this makes room first, and so writes the event in place.
+        self.events.extend(std::iter::once_with(|| LedgerEvent {
             index: self.index,
             kind,
             payer: from.owner,
@@ -150,7 +153,7 @@ impl Rules<'_> {
             amount: Amount(offer.amount as u64),
             currency: from.currency,
             reference: offer.reference,
-        }
+        }));
     }
 }
 

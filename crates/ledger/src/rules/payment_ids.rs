@@ -19,7 +19,7 @@ use crate::{
 
 impl Rules<'_> {
     /// Says why the request `at` this position cannot use its id now, if it cannot.
-    #[inline]
+    #[inline(always)]
     pub(super) fn check_id(
         &self,
         batch: &Batch,
@@ -83,7 +83,7 @@ impl Rules<'_> {
 
     /// Where the table keeps the id of a request that issues no money. The operator's are kept apart, or one key
     /// could take the id of a funding that approvers have yet to sign.
-    #[inline]
+    #[inline(always)]
     pub(super) fn key_of_payment(&self, key @ (payer, id): IdKey) -> IdKey {
         let is_apart =
             self.state.members[payer].id == MemberId::OPERATOR && self.version >= RulesVersion::V3;
@@ -91,13 +91,13 @@ impl Rules<'_> {
     }
 
     /// Whether the table has this id, for a request of any kind.
-    #[inline]
+    #[inline(always)]
     pub(super) fn remembers_id(&self, key: IdKey) -> bool {
         let (table, other) = (&self.state.payment_ids, self.key_of_payment(key));
         table.holds(key) || other.0 != key.0 && table.holds(other)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn remember_id(&mut self, key: IdKey) {
         let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
         IdQueue { table, window, rows_max: rows_max(self.version), rules: self.version }.remember(
