@@ -14,9 +14,9 @@ use parking_lot::RwLock;
 use crate::{parallelism::Pool, stages::Task, state::State};
 
 /// With AVX-512 IFMA, a signature costs about as much as hashing this many requests for one.
-const SIGNATURE_REQUESTS: usize = 8;
-/// A thread is worth waking for this much work, in requests: about a third of a millisecond.
-const PIECE_REQUESTS_MIN: usize = 1280;
+const SIGNATURE_REQUESTS: usize = 16;
+/// A thread is worth waking for this much work, in requests: about a sixth of a millisecond.
+const PIECE_REQUESTS_MIN: usize = 800;
 
 /// What it takes to check one key's signatures.
 #[derive(Clone, Copy, PartialEq, Eq)]
