@@ -52,11 +52,17 @@ impl Signs {
         let (low, carry) = low.overflowing_add(added[0]);
         let high = high + added[1] + u128::from(carry);
         // With bits b, the sum of (2 b - 1) 2^i is 2 n - (2^264 - 1). That is k for n = (k - 1) / 2 + 2^263.
-        let n = [low >> 1 | high << 127, high >> 1, 1 << (ROWS * COLUMNS - 257)];
-        Self(std::array::from_fn(|row| {
-            let (word, bit) = (row * COLUMNS / 128, row * COLUMNS % 128);
-            (n[word] >> bit | n[word + 1] << 1 << (127 - bit)) as u32 & ((1 << COLUMNS) - 1)
-        }))
+        let n =
+            [low >> 1 | high << 127, high >> 1, 1 << (ROWS * COLUMNS - 257)].map(u128::to_le_bytes);
+        let mut rows = [0; ROWS];
+        // Eight rows fill whole bytes.
+        for (rows, first) in rows.chunks_mut(8).zip((0..).step_by(COLUMNS)) {
+            let bits = u128::from_le_bytes(n.as_flattened()[first..].as_chunks().0[0]);
+            for (nth, row) in rows.iter_mut().enumerate() {
+                *row = (bits >> (nth * COLUMNS)) as u32 & ((1 << COLUMNS) - 1);
+            }
+        }
+        Self(rows)
     }
 
     /// Bit n of each says whether the sign in row n is positive. The spare ones make it a whole vector.

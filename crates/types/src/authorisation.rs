@@ -14,6 +14,7 @@ use crate::{
 };
 
 const SIGNATURE: Domain = Domain::named("kestrel signature v1");
+const SIGNATURE_LEAF_BYTES: u8 = 88;
 
 /// The sender's signature of one request. [`Receipt::verify`] checks every field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,11 +53,25 @@ impl Body {
         })
     }
 
-    /// The leaves that end the block's tree.
-    pub(crate) fn signature_leaves(&self) -> impl Iterator<Item = Node> {
-        self.signed_batches().map(|(first, batch, signed)| {
-            signature_leaf(first as u32, batch.sender(), &signed.signature, batch.approvers())
-        })
+    /// Appends the leaves that end the block's tree.
+    pub(crate) fn add_signature_leaves(&self, leaves: &mut Vec<Node>) {
+        let mut padded = Vec::with_capacity(self.batches.len());
+        padded.extend(self.signed_batches().map(|(first, batch, signed)| {
+            padded_signature(first as u32, batch.sender(), &signed.signature)
+        }));
+        let start = leaves.len();
+        leaves.resize(start + padded.len(), Node::default());
+        SIGNATURE.hash_each_padded(&padded, SIGNATURE_LEAF_BYTES, &mut leaves[start..]);
+        for ((first, batch, signed), leaf) in self.signed_batches().zip(&mut leaves[start..]) {
+            if batch.annex.approval.is_some() {
+                *leaf = signature_leaf(
+                    first as u32,
+                    batch.sender(),
+                    &signed.signature,
+                    batch.approvers(),
+                );
+            }
+        }
     }
 
     /// The key that signed the request at `index`, if any did.
@@ -92,14 +107,27 @@ impl Batch {
     }
 }
 
+/// What a signature's leaf is the hash of, if no approvers follow, and then zeros.
+#[inline]
+fn padded_signature(first: u32, signer: Identity, signature: &Signature) -> [[u8; 64]; 2] {
+    let numbers = [first.into(), signer.member.0, signer.key.0.into()].map(u64::to_le_bytes);
+    let mut padded = [[0; 64]; 2];
+    let (head, rest) = padded.as_flattened_mut()[..SIGNATURE_LEAF_BYTES.into()]
+        .split_at_mut(size_of_val(&numbers));
+    head.copy_from_slice(numbers.as_flattened());
+    rest.copy_from_slice(&signature.to_bytes());
+    padded
+}
+
 fn signature_leaf(
     first: u32,
     signer: Identity,
     signature: &Signature,
     approvers: impl Iterator<Item = KeyId>,
 ) -> Node {
-    let numbers = [first.into(), signer.member.0, signer.key.0.into()].map(u64::to_le_bytes);
-    let mut bytes = [numbers.as_flattened(), &signature.to_bytes()].concat();
+    let mut bytes = padded_signature(first, signer, signature).as_flattened()
+        [..SIGNATURE_LEAF_BYTES.into()]
+        .to_vec();
     bytes.extend(approvers.flat_map(|key| u64::from(key.0).to_le_bytes()));
     SIGNATURE.hash(&bytes)
 }

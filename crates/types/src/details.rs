@@ -137,6 +137,18 @@ impl Detailed {
         SEAL.hash([*seal, *self.hash()].as_flattened())
     }
 
+    /// Replaces each of these seals with what [`salted_by_seal`](Self::salted_by_seal) gives.
+    pub(crate) fn salt_seals<'a>(all: impl Iterator<Item = (&'a Self, &'a mut Node)>) {
+        let (inputs, seals): (Vec<_>, Vec<_>) =
+            all.map(|(it, seal)| ([*seal, *it.hash()], seal)).unzip();
+        let mut salted = vec![Node::default(); seals.len()];
+        SEAL.hash_each(
+            inputs.iter().filter_map(|it| it.as_flattened().first_chunk::<64>()),
+            &mut salted,
+        );
+        seals.into_iter().zip(salted).for_each(|(seal, salted)| *seal = salted);
+    }
+
     /// What takes the place of the request's stamp in the signed tree.
     pub(crate) fn salted_by_stamp(&self, stamp: &Node) -> Node {
         hashed(|to| write_salted(to, stamp, self.hash()))

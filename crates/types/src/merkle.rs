@@ -6,7 +6,10 @@
 //! Every hash is keyed BLAKE3, and most are of whole 64-byte blocks, so that the processor can
 //! compute sixteen at once. `docs/receipts.md` is the specification.
 
-use blake3::{IncrementCounter, platform::Platform};
+use blake3::{
+    IncrementCounter,
+    platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
@@ -25,6 +28,10 @@ pub const ARITY: usize = 4;
 
 /// How many messages are worth hashing at once.
 pub const HASHES_AT_ONCE: usize = 32;
+
+const CHUNK_START: u8 = 1;
+const CHUNK_END_AND_ROOT: u8 = 2 | 8;
+const KEYED_HASH: u8 = 16;
 
 /// A BLAKE3 key. It keeps one kind of hash from passing for another.
 #[derive(Clone, Copy)]
@@ -54,20 +61,35 @@ impl Domain {
         messages: impl Iterator<Item = &'a [u8; N]>,
         hashes: &mut [Node],
     ) {
-        self.hash_each_on(Platform::detect(), messages, hashes);
+        self.hash_each_on(Platform::detect(), messages, CHUNK_END_AND_ROOT, hashes);
+    }
+
+    /// The same for messages of one `length`, from 65 to 128 bytes, each padded with zeros. Only their first blocks
+    /// are hashed together.
+    pub fn hash_each_padded(&self, messages: &[[[u8; 64]; 2]], length: u8, hashes: &mut [Node]) {
+        let platform = Platform::detect();
+        self.hash_each_on(platform, messages.iter().map(|[first, _]| first), 0, hashes);
+        for ([_, last], hash) in messages.iter().zip(hashes) {
+            let mut chained = words_from_le_bytes_32(hash);
+            platform.compress_in_place(
+                &mut chained,
+                last,
+                length - 64,
+                0,
+                KEYED_HASH | CHUNK_END_AND_ROOT,
+            );
+            *hash = le_bytes_from_words_32(&chained);
+        }
     }
 
     fn hash_each_on<'a, const N: usize>(
         &self,
         platform: Platform,
         mut messages: impl Iterator<Item = &'a [u8; N]>,
+        last_flags: u8,
         hashes: &mut [Node],
     ) {
-        const CHUNK_START: u8 = 1;
-        const CHUNK_END_AND_ROOT: u8 = 2 | 8;
-        const KEYED_HASH: u8 = 16;
-
-        let key = blake3::platform::words_from_le_bytes_32(&self.0);
+        let key = words_from_le_bytes_32(&self.0);
         let mut inputs = [const { &[0; N] }; HASHES_AT_ONCE];
         for hashes in hashes.chunks_mut(HASHES_AT_ONCE) {
             let inputs = &mut inputs[..hashes.len()];
@@ -79,7 +101,7 @@ impl Domain {
                 IncrementCounter::No,
                 KEYED_HASH,
                 CHUNK_START,
-                CHUNK_END_AND_ROOT,
+                last_flags,
                 hashes.as_flattened_mut(),
             );
         }
@@ -187,7 +209,7 @@ mod tests {
             let messages: Vec<[u8; N]> =
                 (0..count).map(|nth| std::array::from_fn(|byte| nth ^ byte as u8)).collect();
             let mut hashes = vec![Node::default(); messages.len()];
-            domain.hash_each_on(platform, messages.iter(), &mut hashes);
+            domain.hash_each_on(platform, messages.iter(), CHUNK_END_AND_ROOT, &mut hashes);
             assert!(messages.iter().map(|message| domain.hash(message)).eq(hashes));
         }
     }
@@ -197,6 +219,21 @@ mod tests {
         hashes_like_the_public_function::<64>();
         hashes_like_the_public_function::<128>();
         hashes_like_the_public_function::<256>();
+    }
+
+    #[test]
+    fn hashing_padded_messages_equals_hashing_each() {
+        let domain = Domain::named("test");
+        for length in 65..=128 {
+            let messages = Vec::from_iter((0..length - 60).map(|nth| vec![nth; length.into()]));
+            let mut padded = vec![[[0; 64]; 2]; messages.len()];
+            for (padded, message) in padded.iter_mut().zip(&messages) {
+                padded.as_flattened_mut()[..message.len()].copy_from_slice(message);
+            }
+            let mut hashes = vec![Node::default(); messages.len()];
+            domain.hash_each_padded(&padded, length, &mut hashes);
+            assert!(messages.iter().map(|message| domain.hash(message)).eq(hashes));
+        }
     }
 
     #[test]
