@@ -7,6 +7,8 @@
 //! under a key of prime order, and the [library](library) decides whatever they do not accept. So no verdict depends on
 //! the processor, on which keys have tables, or on how signatures are grouped.
 //!
+//! A check begins with SHA-512 of a message that is itself made of SHA-256 hashes, so both are [here](sha) too, in lanes.
+//!
 //! Every input is public, so nothing here runs in constant time. Never use it with a secret.
 
 mod cache;

@@ -141,7 +141,8 @@ mod tests {
 
     #[test]
     fn numbers_of_every_length_are_put_as_they_are_encoded() {
-        let near = |bit| [(1u64 << bit) - 1, 1 << bit, 0x9e37_79b9_7f4a_7c15 >> bit, !0 << bit];
+        let near =
+            |bit: u32| [(1u64 << bit) - 1, 1 << bit, 0x9e37_79b9_7f4a_7c15 >> bit, !0 << bit];
         for number in (0..64).flat_map(near) {
             let mut bytes = vec![7];
             put_number(number, &mut bytes);
