@@ -57,7 +57,7 @@ impl Row for OfferRow {
         let (name, accounts) = (pair(payer, text.len() as u32), pair(from, to));
         leaf(
             [id as u64, (id >> 64) as u64, name, accounts, amount as u64, expires.0, made_at.0],
-            text,
+            reference.padded(),
         )
     }
 }

@@ -30,6 +30,12 @@ impl Reference {
         &self.bytes[..self.len.into()]
     }
 
+    /// Its UTF-8, and then zeros.
+    #[inline]
+    pub fn padded(&self) -> &[u8; TEXT_BYTES_MAX] {
+        &self.bytes
+    }
+
     /// Its text, unless it is empty.
     #[inline]
     pub fn text(&self) -> Option<&str> {
