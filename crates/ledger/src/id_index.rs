@@ -194,7 +194,7 @@ fn is_full(buckets: usize, len: usize) -> bool {
 fn grown(buckets: usize, shard: u8) -> usize {
     match buckets {
         0 => 16 + usize::from(shard) / 16,
-        ..SPARSE_BUCKETS_MAX => 2 * buckets + usize::from(shard) % 2,
+        1..SPARSE_BUCKETS_MAX => 2 * buckets + usize::from(shard) % 2,
         _ => buckets * 4 / 3,
     }
 }
