@@ -5,6 +5,7 @@
 //!
 //! Blocks arrive on a clock, become final 100 ms later, and are then freed on another thread, as in a replica.
 //! The last header commits to every result, so it must be the same for any build and any number of threads.
+#![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
 mod traffic;
 
