@@ -67,8 +67,8 @@ impl Rules<'_> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
         let key = (self.sender(batch.client.member), payment.id);
-        if let Some(sent) = operation.as_return() {
-            self.original = self.weigh_evidence(sent, batch.annex.evidence(at))?;
+        if let Some(name) = operation.earlier_payment() {
+            self.original = self.weigh_evidence(name, batch.annex.evidence(at))?;
         }
         if let Some(seq) = request.number() {
             self.use_number(batch, at, highest)?;
