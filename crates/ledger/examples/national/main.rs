@@ -18,7 +18,7 @@ use std::{
 };
 
 use clap::Parser;
-use kestrel_ledger::{Ledger, Options, QueuedBlock};
+use kestrel_ledger::{Checkpoint, Ledger, Options, QueuedBlock};
 use kestrel_types::{Block, Effect, Height, ID_ROWS_MAX, Outcome, RulesSet};
 use rustix::time::{ClockId, clock_gettime};
 use traffic::Traffic;
@@ -61,9 +61,9 @@ struct Args {
     /// Each turn is run once for each of these. It stretches the clock, and with 0 all blocks wait from the start
     #[arg(long, value_delimiter = ',', default_value = "1,0")]
     pace: Vec<f64>,
-    /// Keep a checkpoint alive through each turn, as a snapshot or a seal does
-    #[arg(long = "pinned")]
-    is_pinned: bool,
+    /// Encode a whole snapshot as fast as can be from the start of each turn
+    #[arg(long = "snapshot")]
+    has_snapshot: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -91,7 +91,8 @@ fn main() -> ExitCode {
     let mut has_passed = true;
     for ((threads, pace), blocks) in turns {
         ledger.set_options(Options { threads });
-        let _checkpoint = args.is_pinned.then(|| ledger.checkpoint());
+        let checkpoint = args.has_snapshot.then(|| ledger.checkpoint());
+        let snapshot = checkpoint.map(|it| thread::spawn(|| encode(it)));
         let batches: usize = blocks.iter().map(|(_, batches)| batches).sum();
         let turn = run(&mut ledger, &args, blocks.into_iter().map(|(block, _)| block), pace);
         let [wall, serial, cpu] = turn.times.map(|it| it.as_nanos() as usize / turn.requests);
@@ -101,6 +102,9 @@ fn main() -> ExitCode {
         for latency in [50, 99].map(quantile).into_iter().filter(|_| pace > 0.0) {
             print!(" {:>6.2}", latency.as_secs_f64() * 1e3);
         }
+        if let Some(took) = snapshot.and_then(|it| it.join().ok()) {
+            print!("  and a snapshot in {took:.1?}");
+        }
         println!();
         has_passed &= turn.settled == turn.requests;
     }
@@ -109,6 +113,17 @@ fn main() -> ExitCode {
         println!("SOME REQUESTS DID NOT SETTLE");
     }
     ExitCode::from(u8::from(!has_passed))
+}
+
+/// Does what an urgent snapshot does, but for writing, and returns how long that took.
+fn encode(mut checkpoint: Checkpoint) -> Duration {
+    let (began, chunks) = (Instant::now(), checkpoint.manifest().chunks());
+    for first in (0..chunks).step_by(8) {
+        let end = chunks.min(first + 8);
+        checkpoint.encode_many((first..end).map(|index| (index, None)));
+        checkpoint.release(end);
+    }
+    began.elapsed()
 }
 
 struct Turn {
