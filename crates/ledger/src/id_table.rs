@@ -67,11 +67,11 @@ impl Row for IdRow {
         self.key
     }
 
-    #[inline]
+    #[inline(always)]
     fn encode(&self, _: &Self, bytes: &mut Vec<u8>) {
-        codec::put_number(self.key.0.into(), bytes);
+        codec::put_numbers([self.key.0.into()], bytes);
         bytes.extend_from_slice(&self.key.1.0);
-        codec::put_number(self.next.into(), bytes);
+        codec::put_numbers([self.next.into()], bytes);
     }
 
     #[inline]

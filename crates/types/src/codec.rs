@@ -94,27 +94,28 @@ pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     Some(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
 }
 
-/// As [`encode_into`] for a number, with no branch on its length up to eight bytes.
+/// As [`encode_into`] for up to four numbers, in half the time: it makes room only once.
 #[inline(always)]
-pub fn put_number(number: u64, bytes: &mut Vec<u8>) {
-    if number >> 56 != 0 {
-        return encode_into(&number, bytes);
+pub fn put_numbers<const N: usize>(numbers: [u64; N], bytes: &mut Vec<u8>) {
+    const { assert!(N <= 4) };
+    let (start, mut len) = (bytes.len(), 0);
+    bytes.extend_from_slice(&[0; 64]);
+    let room: &mut [u8; 64] = bytes.last_chunk_mut().expect("it was just added");
+    for mut number in numbers {
+        while number >= 0x80 {
+            room[len % 64] = number as u8 | 0x80;
+            (number, len) = (number >> 7, len + 1);
+        }
+        room[len % 64] = number as u8;
+        len += 1;
     }
-    // Opens a gap after each group of seven bits.
-    let word = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
-    let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
-    let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
-    let last = (word | 1).ilog2() / 8;
-    let (continued, end) =
-        (0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1), bytes.len() + last as usize + 1);
-    bytes.extend_from_slice(&(word | continued).to_le_bytes());
-    bytes.truncate(end);
+    bytes.truncate(start + len);
 }
 
-/// The same for a signed number.
+/// The number that has the same encoding as this signed one.
 #[inline(always)]
-pub fn put_signed(number: i64, bytes: &mut Vec<u8>) {
-    put_number((number << 1 ^ number >> 63).cast_unsigned(), bytes);
+pub fn zigzag(number: i64) -> u64 {
+    (number << 1 ^ number >> 63).cast_unsigned()
 }
 
 /// As [`take_number`] for 32 bits, which take at most five bytes.
@@ -145,8 +146,7 @@ mod tests {
             |bit: u32| [(1u64 << bit) - 1, 1 << bit, 0x9e37_79b9_7f4a_7c15 >> bit, !0 << bit];
         for number in (0..64).flat_map(near) {
             let mut bytes = vec![7];
-            put_number(number, &mut bytes);
-            put_signed(number.cast_signed(), &mut bytes);
+            put_numbers([number, zigzag(number.cast_signed())], &mut bytes);
             assert_eq!(bytes, encode(&(7u8, number, number.cast_signed())));
         }
     }

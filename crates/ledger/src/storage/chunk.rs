@@ -24,7 +24,7 @@ pub(crate) fn chunk_slots(chunk: usize, len: usize) -> Range<usize> {
 pub(super) fn encode_delta<R: Row>(offsets: &[u16], rows: &[R]) -> Vec<u8> {
     let (mut bytes, blank) = (Vec::with_capacity(rows.len() * ROW_BYTES_USUAL), R::blank());
     for (offset, row) in offsets.iter().zip(rows) {
-        codec::put_number((*offset).into(), &mut bytes);
+        codec::put_numbers([(*offset).into()], &mut bytes);
         row.encode(&blank, &mut bytes);
     }
     bytes
