@@ -41,6 +41,9 @@ struct Args {
     /// Draw a member's accounts evenly, and not by Zipf's law
     #[arg(long = "uniform")]
     is_uniform: bool,
+    /// Send unsigned transfers under sequence numbers instead
+    #[arg(long = "bare")]
+    is_bare: bool,
     /// Payment ids that are used up beforehand
     #[arg(long, default_value_t = ID_ROWS_MAX)]
     old_ids: usize,

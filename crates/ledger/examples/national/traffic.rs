@@ -31,6 +31,8 @@ pub(crate) struct Traffic<'a> {
     now_us: u64,
     /// By member: when it may send again, and what waits for that.
     outboxes: Vec<(u64, Vec<Request>)>,
+    /// By member: its last sequence number.
+    numbers: Vec<u64>,
     /// When each falls due, and whose it is.
     acceptances: VecDeque<(u64, u64, Operation)>,
 }
@@ -47,6 +49,7 @@ impl<'a> Traffic<'a> {
             height: Height(0),
             now_us: 0,
             outboxes: vec![Default::default(); args.members as usize + 1],
+            numbers: vec![0; args.members as usize + 1],
             acceptances: VecDeque::new(),
         }
     }
@@ -101,6 +104,9 @@ impl<'a> Traffic<'a> {
         let block = |(batches, height, now_us): (Vec<Batch>, Height, u64)| {
             let (count, time) = (batches.len(), Timestamp(BEGINNING_US + now_us));
             let sign = |batch: Batch| {
+                if self.args.is_bare {
+                    return Batch { key: BEARER, ..batch };
+                }
                 let key = &self.keys[batch.client.member.0 as usize];
                 key.signed(batch, ClusterId::default(), Expiry(time.0 / 1_000_000 + 60))
             };
@@ -119,7 +125,8 @@ impl<'a> Traffic<'a> {
     fn cut(&mut self) -> Vec<Batch> {
         self.now_us += self.args.block_us;
         let (height, now_us) = (self.next_height(), self.now_us);
-        (0..self.args.rate * self.args.block_us / 2_000_000).for_each(|_| self.offer());
+        let operations = self.args.rate * self.args.block_us / 1_000_000;
+        (0..if self.args.is_bare { operations } else { operations / 2 }).for_each(|_| self.pay());
         while let Some((_, payee, answer)) = self.acceptances.pop_front_if(|it| it.0 <= now_us) {
             self.outboxes[payee as usize].1.push(request(answer));
         }
@@ -143,11 +150,17 @@ impl<'a> Traffic<'a> {
         batches
     }
 
-    fn offer(&mut self) {
+    fn pay(&mut self) {
         let (payer, payee) = (self.zipf(self.args.members), self.zipf(self.args.members));
         let (from, other) = (self.account_of(payer), self.account_of(payee));
         let to =
             if from == other || self.random.random_bool(FEE_SHARE) { account_id(0) } else { other };
+        if self.args.is_bare {
+            let operation = Operation::Transfer(Transfer::new(from, to, Amount(self.zipf(1000))));
+            self.numbers[payer as usize] += 1;
+            let seq = Seq(self.numbers[payer as usize]);
+            return self.outboxes[payer as usize].1.push(Request { seq, operation });
+        }
         let reference = Some(format!("{:032x}", self.random.random::<u128>()).into());
         let transfer = Transfer { from, to, amount: Amount(self.zipf(100_000)), reference };
         let mut details = vec![0; self.args.details_bytes];
