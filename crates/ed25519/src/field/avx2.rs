@@ -5,7 +5,10 @@
 //! below 2^51 + 2^18, and their products are below 2^103. A [`Term`]'s limbs are integers below 2^61.
 #![expect(unsafe_code, reason = "a trait's methods cannot enable a processor's features")]
 
-use std::{arch::x86_64::*, mem::transmute};
+use std::{
+    arch::{asm, x86_64::*},
+    mem::transmute,
+};
 
 use super::{Entry, Field, Job, LANES_MAX, Limbs};
 
@@ -33,8 +36,8 @@ const OFFSETS: [i64; 5] = {
     offsets
 };
 
-/// Only [`detect`](Self::detect) makes one. Every use of an intrinsic in this file has one at hand, and is safe
-/// for that reason: none of them touches memory.
+/// Only [`detect`](Self::detect) makes one. Every use of an intrinsic in this file has one at hand, or is in a function
+/// that only its methods call, and is safe for that reason: none of them touches memory.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Avx2(());
 
@@ -48,6 +51,44 @@ pub(crate) struct Term([__m256i; 5]);
 macro_rules! each_limb {
     ($index:ident, $body:block) => { each_limb!($index, $body, 0 1 2 3 4) };
     ($index:ident, $body:block, $($value:literal)*) => { $({ let $index: usize = $value; $body })* };
+}
+
+/// Hides a value from the optimiser, at no cost. It would otherwise compute all of a product's parts before it added
+/// any, which AVX2 has too few registers for, and turn additions into a multiplication that AVX2 lacks.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn opaque(mut value: __m256i) -> __m256i {
+    // SAFETY: it has no instruction.
+    unsafe { asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
+    value
+}
+
+/// Inlined, the products of an addition and a doubling would not fit the processor's cache of decoded instructions.
+#[inline(never)]
+#[target_feature(enable = "avx2,fma")]
+fn mul(Factor(a): &Factor, Factor(b): &Factor) -> Term {
+    let mut columns = [_mm256_setzero_si256(); 10];
+    each_limb!(i, {
+        each_limb!(j, {
+            // Only the first of these rounds, to HIGH + 2^51 h. The second is LOW + (a b - 2^51 h).
+            let base = _mm256_castsi256_pd(opaque(_mm256_castpd_si256(_mm256_set1_pd(HIGH))));
+            let high = _mm256_fmadd_pd(a[i], b[j], base);
+            let low = _mm256_fmadd_pd(a[i], b[j], _mm256_sub_pd(_mm256_set1_pd(HIGH + LOW), high));
+            for (column, half) in [(i + j + 1, high), (i + j, low)] {
+                columns[column] =
+                    opaque(_mm256_add_epi64(columns[column], _mm256_castpd_si256(half)));
+            }
+        });
+    });
+    // 2^255 is 19. The result is below 2^59 + 100 * (2^52 + 2^51).
+    let mut out = [columns[0]; 5];
+    each_limb!(k, {
+        let (own, wrapped) = (columns[k], columns[k + 5]);
+        let thrice = _mm256_add_epi64(wrapped, opaque(_mm256_add_epi64(wrapped, wrapped)));
+        let folded = _mm256_add_epi64(thrice, opaque(_mm256_slli_epi64::<4>(wrapped)));
+        out[k] = _mm256_add_epi64(_mm256_add_epi64(own, _mm256_set1_epi64x(OFFSETS[k])), folded);
+    });
+    Term(out)
 }
 
 impl Avx2 {
@@ -98,37 +139,9 @@ impl Field for Avx2 {
     type Term = Term;
 
     #[inline(always)]
-    fn mul(self, Factor(a): Factor, Factor(b): Factor) -> Term {
+    fn mul(self, a: Factor, b: Factor) -> Term {
         // SAFETY: see `Avx2`.
-        unsafe {
-            let mut columns = [_mm256_setzero_si256(); 10];
-            // A column at a time, so that few sums need registers.
-            each_limb!(k, {
-                each_limb!(i, {
-                    let j = (k + 5 - i) % 5;
-                    // Only the first of these rounds, to HIGH + 2^51 h. The second is LOW + (a b - 2^51 h).
-                    let high = _mm256_fmadd_pd(a[i], b[j], _mm256_set1_pd(HIGH));
-                    let low = _mm256_fmadd_pd(
-                        a[i],
-                        b[j],
-                        _mm256_sub_pd(_mm256_set1_pd(HIGH + LOW), high),
-                    );
-                    columns[i + j] = _mm256_add_epi64(columns[i + j], _mm256_castpd_si256(low));
-                    columns[i + j + 1] =
-                        _mm256_add_epi64(columns[i + j + 1], _mm256_castpd_si256(high));
-                });
-            });
-            // 2^255 is 19. The result is below 2^59 + 100 * (2^52 + 2^51).
-            let mut out = [columns[0]; 5];
-            each_limb!(k, {
-                let (own, wrapped) = (columns[k], columns[k + 5]);
-                let thrice = _mm256_add_epi64(wrapped, _mm256_slli_epi64::<1>(wrapped));
-                let folded = _mm256_add_epi64(thrice, _mm256_slli_epi64::<4>(wrapped));
-                out[k] =
-                    _mm256_add_epi64(_mm256_add_epi64(own, _mm256_set1_epi64x(OFFSETS[k])), folded);
-            });
-            Term(out)
-        }
+        unsafe { mul(&a, &b) }
     }
 
     #[inline(always)]
@@ -186,16 +199,19 @@ impl Field for Avx2 {
 
     #[inline(always)]
     fn gather(self, entries: &[&Entry; LANES_MAX]) -> [Factor; 3] {
-        let mut out = [self.small(0); 3];
-        for (nth, Factor(limbs)) in out.iter_mut().enumerate() {
-            each_limb!(i, {
-                let [a, b, c, d, ..] = entries;
-                let limb = [a.0[nth][i], b.0[nth][i], c.0[nth][i], d.0[nth][i]];
-                // SAFETY: any bits are a valid vector.
-                limbs[i] = self.to_doubles(unsafe { transmute::<[u64; 4], __m256i>(limb) });
-            });
+        // SAFETY: see `Avx2`. An entry is sixteen integers with no padding, and any bits are a valid vector.
+        unsafe {
+            let mut limbs = [_mm256_setzero_pd(); 16];
+            // Each pair of neighbouring limbs is transposed in turn.
+            for (pair, limbs) in limbs.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+                let of = |lane: usize| transmute::<&Entry, &[__m128i; 8]>(entries[lane])[pair];
+                let (even, odd) = (_mm256_set_m128i(of(2), of(0)), _mm256_set_m128i(of(3), of(1)));
+                limbs[0] = self.to_doubles(_mm256_unpacklo_epi64(even, odd));
+                limbs[1] = self.to_doubles(_mm256_unpackhi_epi64(even, odd));
+            }
+            let (factors, _) = limbs.as_chunks();
+            [Factor(factors[0]), Factor(factors[1]), Factor(factors[2])]
         }
-        out
     }
 
     #[inline(always)]
