@@ -1,6 +1,6 @@
 # A crowd under overload
 
-**Status:** current. The whole target is still missed.
+**Status:** partly replaced by [one send interval](send-interval.md), which has another backoff.
 
 **Summary:** The send interval follows the queue up to 500 ms, a crowded gateway announces longer pauses between keep-alives, and near gateways spend their spare time on fewer signatures.
 
@@ -49,7 +49,7 @@ These are single runs of `05f27628`, with seven replicas and all their load on 3
 | 10,000 new members at once | They had measured every replica after 17 and 21 s. |
 | 10,000 members, signed offers with references, 500,000 a second for 7 s | **It carried 208,000 a second,** with a p99 of 12.9 s and 2,109 failovers. The replicas and the load took about 25 cores. We did not trace what bound. |
 
-The signed peak's gain includes other changes to the checks of votes and signatures. Its own part is the interval that [near gateways ask of members that sign](../../crates/admission/src/control.rs), which by arithmetic halves the batches.
+The signed peak's gain includes other changes to the checks of votes and signatures. Its own part is the interval that [near gateways ask of members that sign](../../crates/admission/src/interval.rs), which by arithmetic halves the batches.
 It adds up to 16 ms to waits at six sites, and nothing at the farthest.
 
 ## The backoff's shape
