@@ -14,7 +14,7 @@ With one replica running for 10 ms in every 100, its members had a p99 of 660 to
 |---|---|
 | Say `not_serving` | Not built. Every client obeys it, but a member that can reach only that replica would get nothing, and nor would a read of that replica. |
 | Add to its `Gateway.latency_us` | Not built. Clients would leave their batches there, and another replica's older word would send them back. |
-| **It says `is_slow` after three stalls in a row** | Members stay away, at 137 ms through the next gateway. But the longest wait was 746 and 799 ms, against 294 in the simulation: a real gateway needs several of its short turns to tell everybody. |
+| **It says `is_slow` after three stalls in a row** | Members leave, and stay away. But the longest wait was 746 and 799 ms, against 294 in the simulation: a real gateway needs several of its short turns to tell everybody. |
 | **Its peers also leave it out of `gateways` after two late heartbeats** | 658 ms. Clients of 0.3.0 understand this part. |
 
 Both count only while the others are prompt. A peer's word on a stall that all have shared comes one stall late, so the third stall counts only if most peers' lag is under 6 ms, and later ones under 12.
@@ -27,18 +27,18 @@ With 12 throughout, three gateways of a simulated cluster that stalled as a whol
 | | Failovers | Longest wait | Dials in the next 8 s |
 |---|--:|--:|--:|
 | With the first form of the bounds below | 1,132; 1,276 | 1,065; 1,496 ms | over 20,000 |
-| With the three changes that follow | 1,072 | 765 | about 2,500 |
+| With all three changes that follow | 1,072 | 765 | about 2,500 |
 
 - **The new bounds had a bug.** The survivors no longer told their round trips to the dead replica, so its bound fell to zero at the four sites that had never measured it. They dialled it, and gave up their spares for it.
 - **The spare is late while it takes a crowd in.** Its last word on keep-alives was from before it had one, so a fifth of the dead gateway's members thought it silent too, and dialled all five others. That made it later still.
-  This is older than the bounds, and is the likely cause of the 4.4 s that a killed gateway's members once waited. The spare now inherits the lost gateway's pause between keep-alives, and one of a crowd dials the others only once it has none.
+  We saw this only beside the first bug. But the rule is older than the bounds, and may be why a killed gateway's members once waited 4.4 s. The spare now inherits the lost gateway's pause between keep-alives, and one of a crowd dials the others only once it has none.
 - A crowd dials a replica that is reported down every 10 to 20 s, and not every 1 to 2.
 
 What is left is the spare's work for a thousand feeds and repeats that come at one moment.
 
 ## Connecting
 
-Each client shook hands with all seven replicas, and the benchmark left room for that in waves of about 500 members. 10,000 took 36 s and more.
+Each client shook hands with all seven replicas, and the benchmark left room for that in waves of about 500 members. In such waves 10,000 took 36 s, even with fewer dials.
 
 | Option | Result |
 |---|---|
