@@ -18,7 +18,7 @@ mod scout;
 use std::time::{Duration, Instant};
 
 use kestrel_api::pb;
-use kestrel_types::{REPLICAS_MAX, ReplicaId};
+use kestrel_types::{REPLICA_IDS, REPLICAS_MAX, ReplicaId};
 
 pub(crate) use self::replica::Action;
 use self::{
@@ -171,6 +171,10 @@ impl Route {
         self.replace_within = Duration::from_millis(response.reconnect_spread_ms.into());
         if !response.gateways.is_empty() {
             replica.gateways.clone_from(&response.gateways);
+            let told = response.gateways.iter().filter(|it| (it.replica as usize) < REPLICA_IDS);
+            replica
+                .round_trips_us
+                .extend(told.filter_map(|it| Some((it.replica, it.round_trip_us?))));
             self.overruled = self.current.filter(|current| *current != id);
             for (id, replica) in (0..).zip(&mut self.replicas) {
                 let is_listed = response.gateways.iter().any(|gateway| gateway.replica == id);
@@ -233,6 +237,8 @@ impl Route {
         let needed = needed.filter(|(_, until)| now < *until).max();
         wake = wake.into_iter().chain(needed.map(|(_, until)| until)).min();
         let reach = self.reach(now, needed.map_or(KEPT, |(count, _)| count.max(KEPT)));
+        // A spare is given up only once a better one is ready.
+        let ready_reach = self.nth_nearest(KEPT, Replica::is_sound);
         let is_in_crowd = self.short_since.is_some() && self.all().any(|(_, it)| it.is_crowded());
         self.last_spare = if self.short_since.is_none() { Some(reach.1) } else { self.last_spare };
         let usual_reach = if is_in_crowd { self.usual_reach() } else { FARTHEST };
@@ -250,8 +256,11 @@ impl Route {
             if is_fast.is_some_and(|is_fast| replica.abandon_if_unfit(now, is_fast)) {
                 actions.push((id, Action::Reopen));
             }
-            let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
-            let is_near = (replica.cost(), id) <= reach;
+            // A gateway that is cut off reports all the others down.
+            let can_wait = (replace_at.is_some() || replica.is_reported_down)
+                && replica.is_closed_for_being_far();
+            let distance = (replica.cost(), id);
+            let is_near = distance <= reach || replica.is_sound() && distance <= ready_reach;
             let has_turn = turn.is_some_and(|(next, at)| next == id && at <= now);
             let is_fallback = (replica.cost(), id) > usual_reach && !has_turn;
             if is_stranded && is_fallback && replica.has_failed_again() {

@@ -7,7 +7,7 @@
 //! stays usable, but is the last choice.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -103,6 +103,8 @@ pub(crate) struct Replica {
     pub(super) latency: Duration,
     /// Its own last word on the replicas that serve. It sends that only when it has changed.
     pub(super) gateways: Vec<pb::Gateway>,
+    /// Its round trips to the others, by id. They outlast a word that lists fewer.
+    pub(super) round_trips_us: BTreeMap<u32, u32>,
     /// Whether they say that it does not serve.
     pub(super) is_reported_down: bool,
     /// Whether it last said that it is starved of CPU time.
@@ -143,6 +145,7 @@ impl Replica {
             quiet_since: now,
             latency: Duration::ZERO,
             gateways: Vec::new(),
+            round_trips_us: BTreeMap::new(),
             is_reported_down: false,
             is_slow: false,
             credit: 1,

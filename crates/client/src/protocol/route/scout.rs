@@ -30,13 +30,11 @@ impl Route {
         scout
     }
 
-    /// Bounds the round trip of each replica that has not been measured. One that is down keeps its bound, since
-    /// those that say so no longer tell their round trips to it.
+    /// Bounds the round trip of each replica that has not been measured.
     pub(super) fn estimate_round_trips(&mut self) {
         for id in (0..self.replicas.len() as u8).map(ReplicaId) {
             let bound = self.all().filter_map(|(_, witness)| bound(witness, id)).max();
-            let replica = self.replicas[id.index()].as_mut().filter(|it| !it.is_reported_down);
-            if let Some((replica, bound)) = replica.zip(bound) {
+            if let Some((replica, bound)) = self.replicas[id.index()].as_mut().zip(bound) {
                 replica.estimate(bound);
             }
         }
@@ -45,7 +43,7 @@ impl Route {
 
 /// The least round trip to replica `id` that fits what `witness` has said.
 fn bound(witness: &Replica, id: ReplicaId) -> Option<Duration> {
-    let told = witness.gateways.iter().find(|it| it.replica == u32::from(id.0))?.round_trip_us?;
+    let told = *witness.round_trips_us.get(&id.0.into())?;
     let (between, own) = (Duration::from_micros(told.into()), witness.measured_round_trip()?);
     // Its own may have been measured too long, and only an open connection will correct that.
     Some(if witness.is_usable() { between.abs_diff(own) } else { between.saturating_sub(own) })

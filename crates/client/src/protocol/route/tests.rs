@@ -221,6 +221,20 @@ fn the_death_of_a_far_replica_that_it_has_never_measured_causes_no_dial() {
 }
 
 #[test]
+fn it_keeps_its_spare_until_a_better_one_is_ready_and_dials_none_that_is_reported_down() {
+    let mut world = World::settled();
+    world.dials = 0;
+    world.report([None, None, Some(0), None]);
+    world.run(100);
+    assert_eq!(world.dials, 0);
+    world.report([Some(100), Some(100), Some(100), Some(0)]);
+    world.run(100);
+    assert_eq!(world.route.usable(), [NEAREST, SPARE]);
+    world.run(100);
+    assert_eq!(world.connected(), [1, 3]);
+}
+
+#[test]
 fn one_of_a_crowd_gives_its_spare_time_to_take_the_crowd_in() {
     let mut world = World::settled();
     world.keep_alive_ms = 150;
