@@ -34,6 +34,9 @@ With 12 throughout, three gateways of a simulated cluster that stalled as a whol
   We saw this only beside the first bug. But the rule is older than the bounds, and may be why a killed gateway's members once waited 4.4 s. The spare now inherits the lost gateway's pause between keep-alives, and one of a crowd dials the others only once it has none.
 - A crowd dials a replica that is reported down every 10 to 20 s, and not every 1 to 2.
 
+A gateway that is cut off from its peers showed the same bug, since it lists fewer and fewer of them. The simulated longest wait rose from 512 ms to 639. So a replica's round trips now outlast its lists,
+a spare is given up only once a better one is ready, and no replica that is reported down is dialled in its place. Together those brought it back to 517.
+
 What is left is the spare's work for a thousand feeds and repeats that come at one moment.
 
 ## Connecting
