@@ -94,7 +94,60 @@ pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     Some(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
 }
 
+/// As [`encode_into`] for up to four numbers, in half the time: it makes room only once.
+#[inline(always)]
+pub fn put_numbers<const N: usize>(numbers: [u64; N], bytes: &mut Vec<u8>) {
+    const { assert!(N <= 4) };
+    let (start, mut len) = (bytes.len(), 0);
+    bytes.extend_from_slice(&[0; 64]);
+    let room: &mut [u8; 64] = bytes.last_chunk_mut().expect("it was just added");
+    for mut number in numbers {
+        while number >= 0x80 {
+            room[len % 64] = number as u8 | 0x80;
+            (number, len) = (number >> 7, len + 1);
+        }
+        room[len % 64] = number as u8;
+        len += 1;
+    }
+    bytes.truncate(start + len);
+}
+
+/// The number that has the same encoding as this signed one.
+#[inline(always)]
+pub fn zigzag(number: i64) -> u64 {
+    (number << 1 ^ number >> 63).cast_unsigned()
+}
+
+/// As [`take_number`] for 32 bits, which take at most five bytes.
+#[inline(always)]
+pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
+    let before = bytes.len();
+    take_number(bytes).filter(|_| before - bytes.len() <= 5)?.try_into().ok()
+}
+
+/// As [`take`] for an array of bytes.
+#[inline(always)]
+pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
 #[cold]
 fn take_long_number(bytes: &[u8]) -> Option<(u64, &[u8])> {
     decode_prefix(bytes).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_length_are_put_as_they_are_encoded() {
+        let near =
+            |bit: u32| [(1u64 << bit) - 1, 1 << bit, 0x9e37_79b9_7f4a_7c15 >> bit, !0 << bit];
+        for number in (0..64).flat_map(near) {
+            let mut bytes = vec![7];
+            put_numbers([number, zigzag(number.cast_signed())], &mut bytes);
+            assert_eq!(bytes, encode(&(7u8, number, number.cast_signed())));
+        }
+    }
 }

@@ -18,7 +18,7 @@ mod scout;
 use std::time::{Duration, Instant};
 
 use kestrel_api::pb;
-use kestrel_types::{REPLICAS_MAX, ReplicaId};
+use kestrel_types::{REPLICA_IDS, REPLICAS_MAX, ReplicaId};
 
 pub(crate) use self::replica::Action;
 use self::{
@@ -171,10 +171,14 @@ impl Route {
         self.replace_within = Duration::from_millis(response.reconnect_spread_ms.into());
         if !response.gateways.is_empty() {
             replica.gateways.clone_from(&response.gateways);
+            let told = response.gateways.iter().filter(|it| (it.replica as usize) < REPLICA_IDS);
+            replica
+                .round_trips_us
+                .extend(told.filter_map(|it| Some((it.replica, it.round_trip_us?))));
             self.overruled = self.current.filter(|current| *current != id);
             for (id, replica) in (0..).zip(&mut self.replicas) {
                 let is_listed = response.gateways.iter().any(|gateway| gateway.replica == id);
-                replica.iter_mut().for_each(|replica| replica.is_reported_down = !is_listed);
+                replica.iter_mut().for_each(|replica| replica.report(now, !is_listed));
             }
             self.take_latencies(id);
         } else if self.overruled.take_if(|it| *it == id).is_some() && self.current == Some(id) {
@@ -233,6 +237,8 @@ impl Route {
         let needed = needed.filter(|(_, until)| now < *until).max();
         wake = wake.into_iter().chain(needed.map(|(_, until)| until)).min();
         let reach = self.reach(now, needed.map_or(KEPT, |(count, _)| count.max(KEPT)));
+        // A spare is given up only once a better one is ready.
+        let ready_reach = self.nth_nearest(KEPT, Replica::is_sound);
         let is_in_crowd = self.short_since.is_some() && self.all().any(|(_, it)| it.is_crowded());
         self.last_spare = if self.short_since.is_none() { Some(reach.1) } else { self.last_spare };
         let usual_reach = if is_in_crowd { self.usual_reach() } else { FARTHEST };
@@ -250,8 +256,11 @@ impl Route {
             if is_fast.is_some_and(|is_fast| replica.abandon_if_unfit(now, is_fast)) {
                 actions.push((id, Action::Reopen));
             }
-            let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
-            let is_near = (replica.cost(), id) <= reach;
+            // A gateway that is cut off reports all the others down.
+            let can_wait = (replace_at.is_some() || replica.is_reported_down)
+                && replica.is_closed_for_being_far();
+            let distance = (replica.cost(), id);
+            let is_near = distance <= reach || replica.is_sound() && distance <= ready_reach;
             let has_turn = turn.is_some_and(|(next, at)| next == id && at <= now);
             let is_fallback = (replica.cost(), id) > usual_reach && !has_turn;
             if is_stranded && is_fallback && replica.has_failed_again() {
@@ -277,10 +286,12 @@ impl Route {
 
     /// From when the client has no usable replica, or only one that has not been heard since the
     /// other failed and has missed a keep-alive. It then dials them all: neighbours fail together.
+    /// But a replica that takes in a crowd is often late, and would be the later for all those handshakes.
     fn stranded_at(&self, now: Instant) -> Option<Instant> {
         let mut usable = self.all().filter(|(_, replica)| replica.is_usable());
         let Some((_, last)) = usable.next() else { return Some(now) };
-        let is_suspect = self.short_since.is_some_and(|since| last.heard_at <= since);
+        let is_suspect =
+            self.short_since.is_some_and(|since| last.heard_at <= since) && !last.is_crowded();
         last.misses_at().filter(|_| usable.next().is_none() && is_suspect)
     }
 
@@ -324,10 +335,12 @@ impl Route {
         let best = usable.map(|(id, replica)| (replica.is_reported_down, replica.rank(), id)).min();
         if let Some(id) = self.current {
             let replica = self.replica(id);
+            let keep_alive = replica.keep_alive;
             let (standing, cost) = replica.rank();
             let to_beat = (standing, cost.saturating_sub(BETTER_BY));
             if !replica.is_usable() {
                 replica.let_down = true;
+                best.into_iter().for_each(|(.., heir)| self.replica(heir).inherit(keep_alive));
             } else if best.is_none_or(|(is_down, rank, _)| is_down || rank >= to_beat) {
                 return;
             }

@@ -43,7 +43,7 @@ impl Route {
 
 /// The least round trip to replica `id` that fits what `witness` has said.
 fn bound(witness: &Replica, id: ReplicaId) -> Option<Duration> {
-    let told = witness.gateways.iter().find(|it| it.replica == u32::from(id.0))?.round_trip_us?;
+    let told = *witness.round_trips_us.get(&id.0.into())?;
     let (between, own) = (Duration::from_micros(told.into()), witness.measured_round_trip()?);
     // Its own may have been measured too long, and only an open connection will correct that.
     Some(if witness.is_usable() { between.abs_diff(own) } else { between.saturating_sub(own) })
