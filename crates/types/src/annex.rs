@@ -132,6 +132,30 @@ impl Serialize for Batch {
     }
 }
 
+impl Batch {
+    /// Whether its annex has at most a signature, so that its encoding can be [extended](Self::with_absent_through).
+    pub fn has_plain_annex(&self) -> bool {
+        self.annex.flags() & !HAS_SIGNATURE == 0
+    }
+
+    /// Sets [`Annex::absent_through`] in an encoded batch, without reading its requests. `None` unless it
+    /// [has a plain annex](Self::has_plain_annex).
+    pub fn with_absent_through(encoded: &[u8], height: Height) -> Option<Vec<u8>> {
+        let ((client, packed, counted), rest) =
+            codec::decode_prefix::<(ClientId, u128, u32)>(encoded).ok()?;
+        (counted >> COUNT_BITS & !HAS_SIGNATURE == 0).then_some(())?;
+        if height == Height(0) {
+            return Some(encoded.to_vec());
+        }
+        let head = (client, packed, counted | HAS_ABSENT_THROUGH << COUNT_BITS);
+        let mut bytes = Vec::with_capacity(codec::encoded_len(&(head, height)) + rest.len());
+        codec::encode_into(&head, &mut bytes);
+        bytes.extend_from_slice(rest);
+        codec::encode_into(&height, &mut bytes);
+        Some(bytes)
+    }
+}
+
 impl<'de> Deserialize<'de> for Batch {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         from.deserialize_tuple(usize::MAX, BatchVisitor)
@@ -254,6 +278,12 @@ mod tests {
                 originals: (flags & 32 != 0).then_some((0, absent)).into_iter().collect(),
                 unsettled: (flags & 64 != 0).then_some((0, None)).into_iter().collect(),
             });
+            for height in [0, 1, 1 << 40].map(Height) {
+                let searched = batch(Annex { absent_through: height, ..sent.annex.clone() });
+                let expected = (flags < 2).then(|| codec::encode(&searched));
+                assert_eq!(Batch::with_absent_through(&codec::encode(&sent), height), expected);
+            }
+            assert_eq!(sent.has_plain_annex(), flags < 2);
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }
         let unknown = codec::encode(&(CLIENT, 5u32, 1u32 << 11 << COUNT_BITS));

@@ -36,17 +36,25 @@ pub struct IdSearch {
 
 /// The work that takes an admitted batch towards the log. Every batch must enter this way.
 #[inline]
-pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Work {
+pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -> Work {
     if !submission.has_ids {
         return Work::Replica(Event::Submit(submission));
     }
+    let since = submission.since.unwrap_or_default();
+    let plain = submission.plain_ids.take();
+    let screening =
+        plain.map(|(member, ids)| history.screen_ids(member, ids.iter().copied(), since));
+    // This is how nearly every search ends, and it needs no decoding. The floor is read last, as in `finish`.
+    if let Some(clear) = screening.as_ref().filter(|it| it.doubtful.is_empty())
+        && since >= history.ids_gone_through()
+    {
+        return Work::Replica(Event::Submit(submission.absent_through(clear.absent_through)));
+    }
     let mut batch: Batch = codec::decode(submission.bytes()).expect("this replica encoded it");
     let ids = Vec::from_iter(ids_of(&batch));
-    let screening = history.screen_ids(
-        batch.client.member,
-        ids.iter().map(|(_, id)| *id),
-        submission.since.unwrap_or_default(),
-    );
+    let screening = screening.unwrap_or_else(|| {
+        history.screen_ids(batch.client.member, ids.iter().map(|(_, id)| *id), since)
+    });
     batch.annex.absent_through = screening.absent_through;
     let doubtful = screening.doubtful.iter().rev().map(|nth| ids[*nth]).collect();
     let is_return =
