@@ -135,6 +135,7 @@ impl Gateway {
         let verdict = self.admission().admit(self.monotonic(), &offer);
         match verdict {
             Ok(submission) => {
+                self.note_bare_ids(member, &submission);
                 self.forward(member, arrival::current(), submission, |end| match end {
                     Ended::Known(it) => drop(sender.send(it)),
                     Ended::Unknown(problem) => drop(sender.send(Err(problem))),
@@ -148,6 +149,15 @@ impl Gateway {
         }
     }
 
+    /// Lists the member if the batch has payment ids without `since`, and says whether it has.
+    pub(crate) fn note_bare_ids(&self, member: MemberId, submission: &Submission) -> bool {
+        let is_bare = submission.has_ids && submission.named_since.is_none();
+        if is_bare {
+            self.0.bare_ids.note(member, Instant::now());
+        }
+        is_bare
+    }
+
     /// Gives the replica a batch that was let in. `done` runs once, on one of the replica's threads, so
     /// it should do no more than push onto a channel.
     pub(crate) fn forward(
@@ -157,9 +167,6 @@ impl Gateway {
         mut submission: Submission,
         done: impl FnOnce(Ended) + Send + 'static,
     ) {
-        if submission.has_ids && submission.named_since.is_none() {
-            self.0.bare_ids.note(member, arrived_at);
-        }
         self.replica().open(submission.call(), member, arrived_at, Box::new(done));
         let named = submission.named_since;
         submission.since = named.and_then(|since| self.obvious_height(since));

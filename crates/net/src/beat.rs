@@ -56,6 +56,15 @@ pub struct Beat {
     unwatched: Mutex<Duration>,
 }
 
+/// See [`Beat::excuse_lane`].
+pub struct Excused<'a>(&'a Beat);
+
+impl Drop for Excused<'_> {
+    fn drop(&mut self) {
+        self.0.busy_threads.fetch_add(1, SeqCst);
+    }
+}
+
 struct Reader {
     /// Where its task runs.
     lane: Handle,
@@ -86,11 +95,7 @@ impl Beat {
             let (parking, waking) = (beat.clone(), beat.clone());
             builder()
                 .worker_threads(1)
-                .on_thread_park(move || {
-                    if parking.busy_threads.fetch_sub(1, SeqCst) == 1 {
-                        parking.end_pass();
-                    }
-                })
+                .on_thread_park(move || parking.leave())
                 .on_thread_unpark(move || _ = waking.busy_threads.fetch_add(1, SeqCst))
                 .build()
         };
@@ -109,6 +114,20 @@ impl Beat {
     /// The longest that the input of the last sweep can have waited for it.
     pub fn unwatched(&self) -> Duration {
         *self.unwatched.lock()
+    }
+
+    /// Has a lane count as idle until it drops the result, so that no parcel waits for its output. It must have
+    /// served its input, and have let the thread's other tasks run.
+    pub fn excuse_lane(self: &Arc<Self>) -> Excused<'_> {
+        self.leave();
+        Excused(self)
+    }
+
+    /// Ends the sweep's pass if this thread was the last at work on it.
+    fn leave(self: &Arc<Self>) {
+        if self.busy_threads.fetch_sub(1, SeqCst) == 1 {
+            self.end_pass();
+        }
     }
 
     fn parcels(&self) -> &dyn Parcels {
@@ -263,7 +282,11 @@ impl BeatStream {
     ) -> Poll<io::Result<usize>> {
         loop {
             let mut room = ready!(self.socket.poll_write_ready(context))?;
-            if let Ok(written) = room.try_io(|socket| SockRef::from(socket).send_vectored(slices)) {
+            let send = |socket: &AsyncFd<OwnedFd>| match slices {
+                [only] => SockRef::from(socket).send(only),
+                _ => SockRef::from(socket).send_vectored(slices),
+            };
+            if let Ok(written) = room.try_io(send) {
                 return Poll::Ready(written);
             }
         }

@@ -30,8 +30,8 @@ pub(super) const MEMBER_WINDOW_BYTES: u32 = 4 << 20;
 const OUTPUT_BYTES_MAX: usize = 16 << 10;
 /// `h2` may add this much, however full the hot streams have made it.
 const H2_SHARE_BYTES_MIN: usize = OUTPUT_BYTES_MAX / 2;
-/// A buffer that has grown beyond this is charged, and is cut back once it is empty.
-const IDLE_BUFFER_BYTES_MAX: usize = 2 << 10;
+/// A buffer that has grown beyond this is charged.
+const BUFFER_BYTES_MIN: usize = 2 << 10;
 /// Window is returned in lumps of at least this size.
 const RETURNED_BYTES_MIN: usize = 32 << 10;
 
@@ -395,7 +395,10 @@ impl<B: Buf> Framer<B> {
         let Some(hot) = self.hot(id).filter(can_send) else { return false };
         hot.credit -= bytes.len();
         let head = Head { length: bytes.len(), kind: frame::DATA, flags: 0, stream: id };
-        self.output.extend(head.bytes());
+        if self.output.capacity() == 0 {
+            self.output.reserve(BUFFER_BYTES_MIN.max(frame::HEAD_BYTES + 2 * bytes.len()));
+        }
+        self.output.extend_from_slice(&head.bytes());
         self.output.extend_from_slice(bytes);
         true
     }
@@ -468,15 +471,14 @@ impl<B: Buf> Framer<B> {
         if !self.output.is_empty() {
             mem::swap(&mut self.output, empty);
         } else {
-            [&mut self.output, empty]
-                .into_iter()
-                .for_each(|it| it.shrink_to(IDLE_BUFFER_BYTES_MAX));
+            // A buffer of its own would have left the processor's caches by the connection's next write.
+            (self.output, *empty) = Default::default();
         }
     }
 
     /// The memory to charge for its output, and for the buffer that was last [swapped](Self::swap_output) out.
     pub(super) fn charged_bytes(&self, swapped: &Vec<u8>) -> usize {
-        (self.output.capacity() + swapped.capacity()).saturating_sub(2 * IDLE_BUFFER_BYTES_MAX)
+        (self.output.capacity() + swapped.capacity()).saturating_sub(2 * BUFFER_BYTES_MIN)
     }
 
     /// Whether `h2` waits for room, and there is some. It must then be polled.

@@ -32,6 +32,8 @@ const KEEP_ALIVE_GRID_MS: u64 = 8;
 /// So much of a session's memory is part of what every call is charged. A lease that changed with each message would
 /// have all lanes write to the same counter.
 const UNLEASED_BYTES: usize = 2 << 10;
+/// A stream has its member listed for ids without `since` only so often, since all lanes share that list.
+const BARE_IDS_INTERVAL: Duration = Duration::from_secs(10);
 /// Any batch takes as long to forward as so many of a large one's bytes.
 const BATCH_WEIGHT_BYTES: usize = 512;
 
@@ -43,6 +45,7 @@ pub(crate) struct SubmitStream {
     lease: Lease,
     /// When the last message did.
     arrived_at: Instant,
+    bare_ids_noted_at: Option<Instant>,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
     ending: Option<Result<(), Problem>>,
     /// Set once a batch has ended with its outcome unknown. No reply can say that, so the stream fails.
@@ -116,6 +119,7 @@ impl Service {
                 .obeying_keep_alive(obeys_keep_alive),
             lease,
             arrived_at: arrival::current(),
+            bare_ids_noted_at: None,
             ending: None,
             failure: None,
             is_rerouted: false,
@@ -221,6 +225,11 @@ impl SubmitStream {
         let (gateway, member) = (&self.service.gateway, self.sender.member);
         match verdict {
             Ok((taken, submission)) => {
+                if self.bare_ids_noted_at.is_none_or(|at| self.arrived_at > at + BARE_IDS_INTERVAL)
+                    && gateway.note_bare_ids(member, &submission)
+                {
+                    self.bare_ids_noted_at = Some(self.arrived_at);
+                }
                 let finished = self.finished.clone();
                 gateway.forward(member, self.arrived_at, submission, move |end| {
                     finished.batches.lock().push_back((taken, end));

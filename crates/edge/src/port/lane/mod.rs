@@ -27,7 +27,8 @@ use std::{
 
 use futures_util::future::poll_fn;
 use kestrel_net::{
-    arrival,
+    arrival::{self, go_to_back_of_queue},
+    beat::Beat,
     lanes::{Lanes, Seat},
 };
 use parking_lot::Mutex;
@@ -38,11 +39,14 @@ use crate::service::Service;
 
 /// Enough signatures to fill the processor's vectors several times, and few enough to hold a lock briefly.
 const GROUP_MAX: usize = 32;
+/// Output waits for no more groups of input than this. Under overload it would otherwise starve.
+const INPUTS_PER_OUTPUT: usize = 2;
 /// After this long the lane lets the thread's other tasks run, and its timers and sockets be polled.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 
 pub(super) struct Lane {
     service: Arc<Service>,
+    beat: Arc<Beat>,
     ready: Mutex<Ready>,
 }
 
@@ -71,7 +75,8 @@ struct Wakeup {
 
 /// Starts the loop of each lane.
 pub(super) fn start(threads: &Lanes, service: &Arc<Service>) -> Arc<[Lane]> {
-    let new = |_| Lane { service: service.clone(), ready: Mutex::default() };
+    let new =
+        |_| Lane { service: service.clone(), beat: threads.beat.clone(), ready: Mutex::default() };
     let lanes = Arc::<[Lane]>::from_iter(threads.runtimes().iter().map(new));
     for (nth, runtime) in threads.runtimes().iter().enumerate() {
         let lanes = lanes.clone();
@@ -83,27 +88,46 @@ pub(super) fn start(threads: &Lanes, service: &Arc<Service>) -> Arc<[Lane]> {
 }
 
 impl Lane {
+    /// Input comes first, since it has the whole pipeline ahead of it.
     async fn run(&self) {
-        let (mut group, mut began) = (Vec::new(), Instant::now());
+        let (mut group, mut began, mut inputs_in_a_row) = (Vec::new(), Instant::now(), 0);
         loop {
-            let mut lengths = self.lengths();
-            if lengths == [0, 0] {
-                poll_fn(|context| self.poll_ready(context.waker())).await;
-                (lengths, began) = (self.lengths(), Instant::now());
-            }
-            // Input comes first, since it has the whole pipeline ahead of it.
-            for side in [Side::Input, Side::Output] {
-                for _ in 0..lengths[side as usize].div_ceil(GROUP_MAX) {
-                    self.take_group(side, &mut group);
-                    serve(&self.service, side, group.iter().filter_map(|line| line.visit(side)));
-                    group.clear();
-                    if began.elapsed() > TIME_SLICE {
-                        yield_now().await;
-                        began = Instant::now();
+            match self.lengths() {
+                [0, 0] => {
+                    poll_fn(|context| self.poll_ready(context.waker())).await;
+                    (began, inputs_in_a_row) = (Instant::now(), 0);
+                }
+                [1.., outputs] if outputs == 0 || inputs_in_a_row < INPUTS_PER_OUTPUT => {
+                    self.serve_group(Side::Input, &mut group);
+                    inputs_in_a_row += 1;
+                    if matches!(self.lengths(), [0, 1..]) {
+                        go_to_back_of_queue().await;
                     }
                 }
+                [inputs, _] => {
+                    let _excused = (inputs == 0).then(|| self.beat.excuse_lane());
+                    // That may have begun the sweep's second pass.
+                    if inputs == 0
+                        && self.lengths()[Side::Input as usize] > 0
+                        && inputs_in_a_row < INPUTS_PER_OUTPUT
+                    {
+                        continue;
+                    }
+                    self.serve_group(Side::Output, &mut group);
+                    inputs_in_a_row = 0;
+                }
+            }
+            if began.elapsed() > TIME_SLICE {
+                yield_now().await;
+                began = Instant::now();
             }
         }
+    }
+
+    fn serve_group(&self, side: Side, group: &mut Vec<Arc<Line>>) {
+        self.take_group(side, group);
+        serve(&self.service, side, group.iter().filter_map(|line| line.visit(side)));
+        group.clear();
     }
 
     fn lengths(&self) -> [usize; 2] {
