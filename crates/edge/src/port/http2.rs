@@ -15,7 +15,7 @@ use axum::{
     body::HttpBody,
     http::{Request, Response, request::Parts},
 };
-use futures_util::future::poll_fn;
+use futures_util::{FutureExt, future::poll_fn};
 use h2::{
     Ping, PingPong, Reason, RecvStream, SendStream,
     server::{self, SendResponse},
@@ -150,8 +150,14 @@ async fn accept(
             let open = || Line::open(&api.lanes, connection, &wire.transport);
             let line = line.get_or_insert_with(open).clone();
             let outlet = wire.make_hot(responder.stream_id().as_u32());
+            let submits = head.uri.path() == SUBMIT_STREAM;
             let call = streams::run(call, head, body, responder, outlet, line);
-            calls.spawn_on(Box::pin(arrival::scope(arrived_at, call)), &runtime);
+            let call = Box::pin(arrival::scope(arrived_at, call));
+            if submits {
+                calls.spawn(connection.seat.clone().run(call).map(drop));
+            } else {
+                calls.spawn_on(call, &runtime);
+            }
         } else {
             let call = run(call, head, body, responder);
             calls.spawn_on(Box::pin(arrival::scope(arrived_at, call)), &runtime);

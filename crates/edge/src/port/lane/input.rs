@@ -18,6 +18,8 @@ use crate::{
     service::{Outlook, Service, Verdict},
 };
 
+/// What a visit reads of a socket. It stops sooner, as soon as there is anything for `h2`, whose frames are far dearer.
+const READ_BYTES_MAX: usize = 32 << 10;
 /// A line's further streams wait for its next visit once this one has taken so long.
 const READING_MAX: Duration = Duration::from_micros(200);
 /// Likewise its further batches, once it has had so many bytes admitted.
@@ -83,7 +85,10 @@ fn streams(state: &mut State) -> impl Iterator<Item = &mut HotSubmit> {
 
 fn read(line: &Line, state: &mut State) {
     let (waker, quota) = (line.waker(Side::Input), &line.connection.read_quota);
-    line.transport.lock().read(waker, || line.connection.end_quantum());
+    line.transport.lock().read(waker, || {
+        line.connection.end_quantum();
+        quota.quantum_left.store(READ_BYTES_MAX, Relaxed);
+    });
     // A socket that has changed its watcher has forgotten who waits to write.
     if quota.is_blocked.load(Relaxed) {
         line.output_waker().wake_by_ref();

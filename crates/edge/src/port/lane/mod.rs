@@ -97,10 +97,10 @@ impl Lane {
                     poll_fn(|context| self.poll_ready(context.waker())).await;
                     (began, inputs_in_a_row) = (Instant::now(), 0);
                 }
-                [1.., outputs] if outputs == 0 || inputs_in_a_row < INPUTS_PER_OUTPUT => {
+                [(1..), outputs] if outputs == 0 || inputs_in_a_row < INPUTS_PER_OUTPUT => {
                     self.serve_group(Side::Input, &mut group);
                     inputs_in_a_row += 1;
-                    if matches!(self.lengths(), [0, 1..]) {
+                    if matches!(self.lengths(), [0, (1..)]) {
                         go_to_back_of_queue().await;
                     }
                 }
