@@ -16,7 +16,6 @@ use futures_util::{
 use kestrel_admission::{AdmissionControl, Refusal, Session, Taken, Unverified};
 use kestrel_api::{Problem, pb};
 use kestrel_net::{
-    arrival,
     budget::Lease,
     usage::{Party, Resource},
 };
@@ -118,7 +117,7 @@ impl Service {
                 .guarded_by(move |batch| service.check_rosters(batch))
                 .obeying_keep_alive(obeys_keep_alive),
             lease,
-            arrived_at: arrival::current(),
+            arrived_at: Instant::now(),
             bare_ids_noted_at: None,
             ending: None,
             failure: None,
@@ -164,7 +163,11 @@ impl SubmitStream {
     }
 
     /// Takes a message, an error that ends the input, or its end.
-    pub(crate) fn receive(&mut self, message: Option<Result<pb::SubmitRequest, Problem>>) {
+    pub(crate) fn receive(
+        &mut self,
+        message: Option<Result<pb::SubmitRequest, Problem>>,
+        arrived_at: Instant,
+    ) {
         let message = match message {
             Some(Ok(message)) => message,
             end => return self.ending = Some(end.transpose().map(drop)),
@@ -172,7 +175,7 @@ impl SubmitStream {
         let gateway = &self.service.gateway;
         let requests = message.batches.iter().map(|batch| batch.request_count() as u64).sum();
         gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
-        self.arrived_at = arrival::current();
+        self.arrived_at = arrived_at;
         self.session.set_date(gateway.date_for_closes(self.sender.member));
         let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
         self.ending = received.err().map(Err);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_admission::Unverified;
-use kestrel_net::budget::Stopwatch;
+use kestrel_net::{arrival, budget::Stopwatch};
 
 use super::{
     Side,
@@ -162,11 +162,15 @@ impl HotSubmit {
         if !self.stream.has_room() || !self.responses.has_room() {
             return false;
         }
-        let Poll::Ready(message) = self.messages.poll_next(context, decode_submit) else {
+        // The date moves only with a new frame, and the message may lie in the stream's last.
+        arrival::renew(self.arrived_at);
+        let polled = self.messages.poll_next(context, decode_submit);
+        self.arrived_at = arrival::current();
+        let Poll::Ready(message) = polled else {
             self.is_held_back = false;
             return false;
         };
-        self.stream.receive(message);
+        self.stream.receive(message, self.arrived_at);
         true
     }
 }

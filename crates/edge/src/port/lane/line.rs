@@ -85,6 +85,8 @@ pub(in crate::port) struct HotSubmit {
     pub(super) pump: Arc<Pump<Chunk>>,
     pub(super) messages: Messages<Upload<Inbound>>,
     pub(in crate::port) responses: Responses,
+    /// When its last frame did.
+    pub(super) arrived_at: Instant,
     /// Whether its input may go on only after a response.
     pub(super) is_held_back: bool,
 }
@@ -109,7 +111,14 @@ impl HotSubmit {
         messages: Messages<Upload<Inbound>>,
         responses: Responses,
     ) -> Self {
-        Self { stream, pump, messages, responses, is_held_back: false }
+        Self {
+            stream,
+            pump,
+            messages,
+            responses,
+            arrived_at: arrival::current(),
+            is_held_back: false,
+        }
     }
 }
 
