@@ -206,6 +206,7 @@ impl ClientPort {
             read_quota: connection.read_quota.clone(),
             seat: connection.seat.clone(),
             watcher: None,
+            writer: None,
         };
         if is_http2 {
             return Box::pin(http2::serve(api, connection, socket)).await;

@@ -10,7 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
@@ -59,6 +59,8 @@ pub(super) struct Socket {
     pub(super) seat: Seat,
     /// `None` while it is a stranger's.
     pub(super) watcher: Option<Watcher>,
+    /// Who waits for room. A new watcher does not know of it.
+    pub(super) writer: Option<Waker>,
 }
 
 /// Who wakes a member's connection when it has input.
@@ -82,11 +84,21 @@ impl Socket {
         if self.tls.get_ref().0.stream.register_here(beat).is_ok() {
             self.watcher = Some(wanted);
             context.waker().wake_by_ref();
+            self.writer.take().into_iter().for_each(Waker::wake);
         }
     }
 
-    fn note_write(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        self.read_quota.is_blocked.store(written.is_pending(), Relaxed);
+    fn note_blocked(&mut self, context: &Context<'_>, is_blocked: bool) {
+        self.read_quota.is_blocked.store(is_blocked, Relaxed);
+        self.writer = is_blocked.then(|| context.waker().clone());
+    }
+
+    fn note_write(
+        &mut self,
+        context: &Context<'_>,
+        written: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        self.note_blocked(context, written.is_pending());
         written.map_ok(|bytes| {
             self.read_quota.bytes.fetch_add(bytes, Relaxed);
             bytes
@@ -104,8 +116,9 @@ impl AsyncRead for Socket {
             self.read_quota.has_moved.store(false, Relaxed);
             self.tls.get_mut().0.adopt()?;
             self.watcher = Some(Watcher { runtime: Handle::current().id(), is_beat: false });
+            self.writer.take().into_iter().for_each(Waker::wake);
         }
-        let Self { tls, read_quota, seat, watcher } = &mut *self;
+        let Self { tls, read_quota, seat, watcher, .. } = &mut *self;
         let left = read_quota.quantum_left.load(Relaxed);
         if left == 0 {
             context.waker().wake_by_ref();
@@ -141,7 +154,7 @@ impl AsyncWrite for Socket {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.tls).poll_write(context, bytes);
-        self.note_write(written)
+        self.note_write(context, written)
     }
 
     fn poll_write_vectored(
@@ -150,7 +163,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.tls).poll_write_vectored(context, slices);
-        self.note_write(written)
+        self.note_write(context, written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -159,7 +172,7 @@ impl AsyncWrite for Socket {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let flushed = Pin::new(&mut self.tls).poll_flush(context);
-        self.read_quota.is_blocked.store(flushed.is_pending(), Relaxed);
+        self.note_blocked(context, flushed.is_pending());
         flushed
     }
 

@@ -89,10 +89,6 @@ fn read(line: &Line, state: &mut State) {
         line.connection.end_quantum();
         quota.quantum_left.store(READ_BYTES_MAX, Relaxed);
     });
-    // A socket that has changed its watcher has forgotten who waits to write.
-    if quota.is_blocked.load(Relaxed) {
-        line.output_waker().wake_by_ref();
-    }
     let (mut context, arrived_at) = (Context::from_waker(waker), quota.input.since());
     streams(state).for_each(|submit| submit.pump.poll_on_lane(&context, arrived_at));
     let began = (state.submits.len() > 1).then(Instant::now);
