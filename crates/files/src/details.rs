@@ -11,8 +11,10 @@ use serde_json::{Map, Value};
 pub(crate) type Elements = Map<String, Value>;
 
 /// The member that gives the form's version. It sorts first.
-const MARK: &str = "$iso20022";
-const VERSION: u64 = 1;
+pub(crate) const MARK: &str = "$iso20022";
+pub(crate) const VERSION: u64 = 1;
+/// A transaction's details are gathered only up to this length, at which they cannot be sent.
+pub(crate) const GATHERED_BYTES_MAX: usize = 2 * kestrel_types::DETAILS_BYTES_MAX;
 /// What a sender may change when it sends a transaction again.
 const ENVELOPE: [&str; 5] = ["MsgId", "PmtInfId", "PmtId", "InitgPty", "AccptncDtTm"];
 

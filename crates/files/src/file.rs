@@ -13,7 +13,7 @@ use kestrel_types::{
     Reason, ReturnOf, Transfer,
 };
 
-use crate::ids::IdSource;
+use crate::{details::GATHERED_BYTES_MAX, ids::IdSource};
 
 /// A file that has passed every check that needs no ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -259,8 +259,9 @@ impl Item {
         match self.details.len() {
             0..=DETAILS_BYTES_MAX => Ok(()),
             length => Err(format!(
-                "its parties, texts and other details take {length} bytes, and a payment holds {DETAILS_BYTES_MAX}. \
-                 Shorten them, or give --without-details to send the payees only the references"
+                "its parties, texts and other details take {length} bytes{}, and a payment holds {DETAILS_BYTES_MAX}. \
+                 Shorten them, or give --without-details to send the payees only the references",
+                if length == GATHERED_BYTES_MAX { " or more" } else { "" }
             )),
         }
     }

@@ -64,9 +64,11 @@ impl<'a> Element<'a> {
     /// Its text, which a comment may interrupt.
     pub(super) fn text(self) -> Cow<'a, str> {
         let mut parts = self.node.children().filter(Node::is_text).filter_map(|it| it.text());
-        match parts.clone().count() {
-            0 | 1 => parts.next().unwrap_or_default().trim().into(),
-            _ => String::from_iter(parts).trim().to_owned().into(),
+        // The spaces between an element's children are the usual case, and are not worth joining.
+        let first = parts.find(|it| !it.trim_start().is_empty()).unwrap_or_default();
+        match parts.clone().all(|it| it.trim_start().is_empty()) {
+            true => first.trim().into(),
+            false => String::from_iter([first].into_iter().chain(parts)).trim().to_owned().into(),
         }
     }
 

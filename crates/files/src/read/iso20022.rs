@@ -224,7 +224,7 @@ struct Reader<'a> {
     /// The dates of the present group, and then those of the message.
     shared_dates: Vec<Element<'a>>,
     /// What the present group and the message add to each transaction's details.
-    shared: Shared,
+    shared: Shared<'a>,
 }
 
 impl<'a> Reader<'a> {

@@ -15,7 +15,7 @@ pub(super) struct Reader<'a> {
     pub(super) terms: &'a Terms,
     /// That of the message's assignment.
     pub(super) message_id: &'a str,
-    pub(super) shared: &'a Shared,
+    pub(super) shared: &'a Shared<'a>,
 }
 
 impl Reader<'_> {
