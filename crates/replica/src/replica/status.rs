@@ -28,6 +28,7 @@ impl Replica {
             standing: peers.standing(id, now),
             final_height: peers.last_heartbeat(id).map_or(Height(0), |it| it.final_height),
             round_trip: peers.round_trip(id),
+            lag: peers.live_heartbeat(id, now).map(|it| it.lag),
         };
         let serves = |gateway| match peers.live_heartbeat(gateway, now) {
             Some(heartbeat) => heartbeat.is_serving && !peers.is_suspected(gateway, now),
@@ -116,6 +117,7 @@ impl Replica {
             && peers.trusted(now) + 1 >= peers.voters().quorum()
             && self.recency.current_at().is_some()
             && !self.health.is_leaderless(now)
+            && !self.health.is_hung()
             && !self.health.is_behind(self.log.chain().final_height())
             && !self.gateway.is_stalled(now)
     }
