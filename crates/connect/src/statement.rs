@@ -12,6 +12,9 @@ use crate::{
     reply::{Problem, Reply, XML, reply},
 };
 
+/// A statement is put together in memory, and so many entries take some 500 MB.
+const ENTRIES_MAX: usize = 200_000;
+
 impl Connector {
     pub(crate) async fn statement(self: &Arc<Self>, uri: &Uri) -> Result<Reply, Problem> {
         let mut query = Query::of(uri);
@@ -24,7 +27,7 @@ impl Connector {
         self.aside(async move |connector| {
             let (_turn, mut message) = (turn, Vec::new());
             let directory = connector.banks.directory().await.map_err(Problem::unavailable)?;
-            let day = AccountDay::fetch(&connector.client, account, date)
+            let day = AccountDay::fetch(&connector.client, account, date, ENTRIES_MAX)
                 .await
                 .map_err(Problem::of_read)?;
             camt_053(&mut message, &day, &directory, Timestamp::now())

@@ -43,6 +43,7 @@ fn details_that_do_not_fit_are_named_and_never_cut() {
     let room = 2048 - with_text(1).details.len() + 1;
     assert_eq!(with_text(room).check_details(), Ok(()));
     assert!(with_text(room + 1).check_details().unwrap_err().contains("2049 bytes"));
+    assert!(with_text(1 << 20).check_details().unwrap_err().contains("4096 bytes or more"));
     let deep = INSTANT.replace("GDDS", &format!("{}b{}", "<a>".repeat(40), "</a>".repeat(40)));
     assert!(read(&deep, &Terms::default()).unwrap_err().to_string().contains("nested"));
 }

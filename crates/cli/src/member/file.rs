@@ -205,7 +205,10 @@ pub(super) async fn run(
         Command::Statement { account, date, notification } => {
             let session = connection.open(MemberId::OPERATOR, json)?;
             let day = session
-                .wait("the statement", AccountDay::fetch(&session.client, account, date))
+                .wait(
+                    "the statement",
+                    AccountDay::fetch(&session.client, account, date, usize::MAX),
+                )
                 .await?;
             let directory = with_bics(&directory, &session).await?;
             let write = if notification { write::camt_054 } else { write::camt_053 };

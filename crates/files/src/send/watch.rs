@@ -16,7 +16,10 @@ use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, FeedEntry, Freshness};
 use kestrel_types::{Height, PaymentId, TimelineId};
 use parking_lot::RwLock;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{
     Run, age, claim,
@@ -26,8 +29,10 @@ use crate::{Action, ids};
 
 /// How often it reads what is new.
 const INTERVAL: Duration = Duration::from_millis(250);
-/// What it has read counts for nothing if it has read no news for this long.
-const AGE_MAX: Duration = Duration::from_secs(10);
+/// What it has read counts for nothing if it has read no news for this long, as just after an outage.
+const AGE_MAX: Duration = Duration::from_secs(3);
+/// A message then waits so long for it, since thousands that searched for themselves would take far longer.
+const WAIT_MAX: Duration = Duration::from_secs(10);
 /// Messages wait for it to reach the floor, for at most this long after a start.
 const START_MAX: Duration = Duration::from_secs(3);
 /// So many take 70 MB.
@@ -41,6 +46,7 @@ const FEW_PAGES: usize = 16;
 #[derive(Default)]
 pub(super) struct Watch {
     seen: RwLock<Option<Seen>>,
+    /// It is also sent whenever news has been read.
     has_started: watch::Sender<bool>,
     hasher: RandomState,
 }
@@ -82,7 +88,6 @@ impl Watch {
         loop {
             if let Err(error) = self.read_timeline(client).await {
                 report(&error);
-                self.has_started.send_replace(true);
                 sleep(INTERVAL).await;
             }
         }
@@ -90,6 +95,7 @@ impl Watch {
 
     /// Ends once it must begin again.
     async fn read_timeline(&self, client: &Client) -> Result<(), Error> {
+        self.has_started.send_replace(false);
         let origin = client.feed_from_now().await?.cursor();
         let (timeline, now, begun) = (client.timeline(), origin.height, Instant::now());
         let known_from = Some(age::time_of(client, Some(now.previous())).await?);
@@ -114,10 +120,9 @@ impl Watch {
                     Some(blocks) => span = reading.backwards(blocks).await?,
                     None => sleep(INTERVAL).await,
                 }
-                if span.is_none() || begun.elapsed() > START_MAX {
-                    self.has_started.send_if_modified(|it| !std::mem::replace(it, true));
-                }
-                reading.forwards().await
+                let is_read = reading.forwards().await?;
+                self.has_started.send_replace(span.is_none() || begun.elapsed() > START_MAX);
+                Ok(is_read)
             };
             match step.await {
                 // An outage changes nothing of what has been read.
@@ -135,13 +140,14 @@ impl Watch {
 
     /// Whether no unclaimed payment and no claim of release 0.3.0 can be linked to a message whose rows all have ids.
     pub(super) async fn clears(&self, run: &Run<'_>) -> Result<bool, Error> {
-        if !*self.has_started.borrow() {
-            _ = self.has_started.subscribe().wait_for(|it| *it).await;
+        let is_fresh = |it: &&Seen| it.timeline == run.timeline && it.read_at.elapsed() < AGE_MAX;
+        let is_ready =
+            |has_started: &bool| *has_started && self.seen.read().iter().any(|it| is_fresh(&it));
+        if !is_ready(&self.has_started.borrow()) {
+            _ = timeout(WAIT_MAX, self.has_started.subscribe().wait_for(is_ready)).await;
         }
         let is_whole = {
             let seen = self.seen.read();
-            let is_fresh =
-                |it: &&Seen| it.timeline == run.timeline && it.read_at.elapsed() < AGE_MAX;
             let Some(Seen { marks, known_from, .. }) = seen.as_ref().filter(is_fresh) else {
                 return Ok(false);
             };

@@ -31,11 +31,13 @@ pub struct AccountDay {
 }
 
 impl AccountDay {
-    /// Reads the day that was closed under `date`, or else the present day so far.
+    /// Reads the day that was closed under `date`, or else the present day so far. It is
+    /// [invalid](kestrel_client::Error::Invalid) if that has more than `entries_max`.
     pub async fn fetch(
         client: &Client,
         account: AccountId,
         date: Option<BusinessDate>,
+        entries_max: usize,
     ) -> std::result::Result<Self, kestrel_client::Error> {
         let owner = client.balance(account, Freshness::Linearizable).await?.owner;
         let day = client.day_statement(owner, date, Freshness::Session).await?.day;
@@ -54,6 +56,11 @@ impl AccountDay {
                 .await?
                 .value;
             statement.entries.extend(page.entries);
+            if statement.entries.len() > entries_max {
+                let why =
+                    format!("the day has over {entries_max} entries: use `kestrel file statement`");
+                return Err(kestrel_client::Error::Invalid(why.into()));
+            }
             (statement.closing_balance, statement.next) = (page.closing_balance, page.next);
         }
         Ok(Self { account, day, statement })
