@@ -118,8 +118,9 @@ def test_nothing_is_paid_again_once_the_ledger_has_forgotten_it(tmp_path: Path) 
         newest = payer.send(payment("transfer", **parties)).json()["place"].split(":")[0]
         kestrel(tmp_path, f"floor raise --to {newest} --give-up 1-{int(newest) - 1}")
         eventually(lambda: payer.ask("GET", f"/v1/messages?follow=false&cursor={cursor}").code == 410)
-        for _ in range(2):
-            payer.send(message, "settle")
+        for is_restarted in False, True:
+            # The ledger's table of ids may still know the outcome.
+            assert payer.send(message, "settle").code in ([409] if is_restarted else [200, 409])
             payer.send(instruction)
             assert payer.send(pacs_008(), "settle").status == "settled"
             payer.kill()

@@ -155,6 +155,7 @@ impl Connector {
             let status = match sent.map_err(without_line) {
                 Ok(mut sent) => sent.statuses.remove(0),
                 Err(SendError::Client(error)) => Status::Unknown(error),
+                Err(SendError::Forgotten(_)) => Status::Unknown(Error::TooOld),
                 Err(SendError::File(why)) => {
                     lines.push(json!({ "id": id.to_string(), "status": "invalid", "explanation": why.to_string() }));
                     is_any_unfit = true;
@@ -234,6 +235,7 @@ fn json_line(value: &Value) -> Vec<u8> {
 fn unsent(error: SendError) -> Problem {
     match error {
         SendError::File(why) => Problem(StatusCode::UNPROCESSABLE_ENTITY, why.to_string()),
+        SendError::Forgotten(why) => Problem(StatusCode::CONFLICT, why.to_string()),
         SendError::Client(error) => Problem::unavailable(error),
     }
 }
@@ -241,6 +243,7 @@ fn unsent(error: SendError) -> Problem {
 fn without_line(error: SendError) -> SendError {
     match error {
         SendError::File(FileError::At(_, why)) => FileError::Whole(why).into(),
+        SendError::Forgotten(FileError::At(_, why)) => SendError::Forgotten(FileError::Whole(why)),
         other => other,
     }
 }

@@ -57,7 +57,7 @@ pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<ReadTok
              twice. Give --created with the date or the time at which it was first made, now and at every later run"
         ),
     };
-    Err(FileError::Whole(why).into())
+    Err(SendError::Forgotten(FileError::Whole(why)))
 }
 
 pub(super) async fn below_floor(client: &Client) -> Result<Height, Error> {

@@ -56,6 +56,9 @@ pub enum SendError {
     /// The file does not fit the ledger.
     #[error(transparent)]
     File(#[from] FileError),
+    /// The ledger no longer retains what would show whether an earlier run has paid it.
+    #[error(transparent)]
+    Forgotten(FileError),
     /// The ledger could not be read.
     #[error(transparent)]
     Client(#[from] Error),
@@ -163,7 +166,7 @@ impl Run<'_> {
             Err(SendError::Client(Error::TooOld)) => {
                 let why = "its name or a TxId may have been used before the retained history, so it could be paid \
                            twice: check your records or the archive, and give a new file a name and ids of its own";
-                return Err(FileError::Whole(why.into()).into());
+                return Err(SendError::Forgotten(FileError::Whole(why.into())));
             }
             statuses => statuses?,
         };

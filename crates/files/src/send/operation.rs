@@ -39,11 +39,10 @@ pub(super) async fn of(
     resolve(run, offers, item).await.map_err(|error| match error {
         Error::NotFound(why) => FileError::at(item.line, format!("{why}. {UETR_ADVICE}")).into(),
         Error::Invalid(why) => FileError::at(item.line, why).into(),
-        Error::TooOld => FileError::at(
+        Error::TooOld => SendError::Forgotten(FileError::at(
             item.line,
             format!("the retained history does not have that payment. {UETR_ADVICE}"),
-        )
-        .into(),
+        )),
         other => SendError::Client(other),
     })
 }
