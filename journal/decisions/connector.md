@@ -43,3 +43,19 @@ Server-sent events need no parser, and carry a cursor with each message. An offe
 
 - Asking for the newest header looked like a local read. It goes through the log, and cost each pacs.008 a third trip. The block of the message's own claims now shows the ledger's date.
 - One thread wrote a reader's messages, at 137 µs each. At 20,000 a second the reader fell 4 s behind within 6 s.
+- Gathering details into maps looked like most of the work of reading a message. Without them a payment costs its payer 283 µs, where it had cost 287 µs in another run, so the gain is within the noise. The new writer stays because it bounds each transaction's details. It gave the same bytes as the old for 1,245 random transactions.
+
+## What each change gained
+
+Each figure is from one run on a busy machine, as are [those of the manual](../../docs/connector.md#speed).
+
+| Change | Before | After |
+|---|---|---|
+| Writing a reader's pages on several threads: a JSON payment's p50, at 20,000 a second | 4,069 ms | 166 ms |
+| With that, waking together for the date: a pacs.008's p50, at 10,000 a second | 169 ms | 68 ms |
+| Taking the date from the claims' block, likewise | 68 ms | 31 ms |
+
+## What stands in the way
+
+The payer's profile is flat: reading the XML is 29%, sending 16%, HTTP 11%, the client's own thread 11%, and the stream 15%. So 20,000 ISO 20022 payments a second need about six cores at the payer and four at the payee, or a second connector, which the design allows but which was not timed.
+A pacs.008 with two claims and its details also counts as five transfers, so the default limit of 80,000 a second sustains 16,000.

@@ -1,6 +1,6 @@
 //! Gathers what a transaction tells its payee, and writes it in the form of [details](crate::details).
 //!
-//! This is most of the work of reading a message, so it borrows the document's texts and hashes nothing.
+//! It runs for each transaction, so it borrows the document's texts and hashes nothing.
 
 use std::{borrow::Cow, rc::Rc};
 
