@@ -57,6 +57,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Keeping signed blocks when a snapshot replaces the log](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
 | [Verifying from a table for each key](key-tables.md) | Each signature is checked by itself from a comb table of its key, eight at a time with AVX-512 IFMA. The library decides whatever the tables do not accept. |
 | [A state digest without trees](keyed-sums.md) | Every header holds a keyed XOR of all rows, a background sweep seals the state, and a later header certifies the seal. A balance is proven only when a query in the log asks for it. |
+| [Keys in PKCS#11 tokens](keys-in-tokens.md) | The client signs through one trait. A key that may block signs on a thread of its own, one batch at a time, and a key's file says where in which token it is. |
 | [A loop on each lane in place of a task for each stream](lane-loop.md) | A lane serves its open `Submit` streams and feeds of events in groups, in one task. Events are pushed to their readers once, and leave with the next response. |
 | [Four scenarios that failed on links and copies](late-copies.md) | A lasting jam disproves a configured rate, a copy's wait starts when its batch reaches the leader, a gateway queues at most 100 ms of copies, and near links open the far links' windows. |
 | [Folders and names](layout.md) | The server and the history are folders that import only downwards, and code uses the field's own words. Names that users see stay. |
