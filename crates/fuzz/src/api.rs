@@ -1,7 +1,8 @@
 //! Calls to the public API, over HTTP and gRPC, and the file that configures its replica.
 //!
 //! The calls go to a real replica that is a cluster by itself. It keeps what earlier inputs did to
-//! it, so an input that fails may need those to fail again.
+//! it, so an input that fails may need those to fail again. The streams `Submit` and `Feed` need the client port, and so
+//! are not among the calls.
 
 use std::{env, fs, path::PathBuf, sync::LazyLock, time::Duration};
 
@@ -152,7 +153,6 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
         seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));
         seeds.push(grpc(member, "Ledger/SubmitBatch", &batch.encode_to_vec()));
     }
-    seeds.extend(crate::client::submissions().iter().map(|it| grpc(1, "Ledger/Submit", it)));
     seeds.extend(
         GETS.split_whitespace()
             .flat_map(|path| [0, 1].map(|member| seed(member, &format!("GET /v1/{path}"), &[]))),
@@ -173,7 +173,7 @@ const GETS: &str = "accounts/1?token=1 accounts/1/proof?token=1 member?member=1&
 
 const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/GetMember
     Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt
-    Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetRoster
+    Ledger/GetBalanceProof Ledger/GetStatement Ledger/ReadFeed Operator/GetRoster
     Operator/GetStatus Operator/ReadLog Operator/ListMembers Operator/GetTrialBalance
     Ledger/ListAccounts Ledger/ListHolds Ledger/ListOffers Ledger/ListDirectory Ledger/GetDayStatement
     Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory Operator/RequestSeal";

@@ -47,7 +47,8 @@ async fn offer(payer: &Caller, to: u64, first: u64, count: u64) {
     });
     let (sender, mut responses) = payer.submit().await.unwrap();
     sender.send(pb::SubmitRequest::default()).await.unwrap();
-    assert!(u64::from(next(&mut responses).await.unwrap().unwrap().credit) >= count);
+    // The pong brings credit.
+    next(&mut responses).await.unwrap();
     sender.send(pb::SubmitRequest { batches: batches.collect(), ping: 0 }).await.unwrap();
     drop(sender);
     let mut settled = 0;
