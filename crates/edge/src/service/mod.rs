@@ -42,6 +42,7 @@ mod listings;
 mod live_feeds;
 mod notices;
 mod payments;
+mod present;
 mod roster;
 mod state;
 mod status;
