@@ -45,3 +45,51 @@ The host withheld up to 10 cores during the runs with seven replicas, so only ea
 and a near one's 0.79 and 0.54. The worst site's p99 was 146 and 135 ms, and a whole payment's 279 and 269. At 60,000 bare transfers, `clients` took 0.26 and 0.23.
 
 The median probably rose because an event now arrives with a response, just after its member's last message, so that the acceptance waits for most of a send interval. It used to spend that time, and more, in the gateway.
+
+**The parts were not timed apart on a quiet machine.** On a busy one, without link-time optimisation, the loop and the queues alone made 42,500 writes a second and a whole payment of 180 ms.
+Not giving a turn to events that had already left, with the larger credit and fewer charges, made that 37,300 and 141 ms, and took the lanes from 2.57 to 2.25 cores. Those are single runs.
+
+## What still stands in the way
+
+The target of 1.2 cores is missed. This is a profile of `b004b200` at the same load, with IFMA, on a busy machine (4,758 samples):
+
+| Work | Share of the lanes' time |
+|---|--:|
+| Protobuf to requests, their hash, their encoding, and the search for their ids | 25% |
+| Writes: the kernel 12, TLS and frames 5 | 17% |
+| The signature's arithmetic | 13% |
+| Events: into queues, into columns, encoded | 11% |
+| Reads: the kernel 2, TLS and frames 8 | 10% |
+| Admission, answers, budgets and timers | 12% |
+| The beat, the runtime, and the rest | 12% |
+
+So tasks are gone from the profile, and half of it is now work for each operation, event or signature, which no reactor removes. Without IFMA the signatures take far more.
+The rest falls only with fewer messages, or with fewer cache lines for each connection: 1,430 of them do not fit in a core's own cache.
+
+Three later changes have **not been timed on a quiet machine**:
+
+- A batch brings its ids, so the search neither decodes it nor encodes it again. That was 4.4% of the profile.
+- A parcel leaves as soon as the lanes have served their input, and no longer waits for their output.
+- A connection keeps no output buffer while it is idle, and is read 32 KiB at a visit in place of 4.
+
+## Bulk senders and floods
+
+These ran on a busy machine, with data in memory.
+
+| | Before | After |
+|---|---|---|
+| Three replicas on 16 cores, overloaded with bare transfers: millions carried | 1.47, 1.65 | 1.47, 1.65 |
+| Cores of `clients` on each | 0.34 to 0.41 | 0.28 to 0.38 |
+| Seven replicas offered two million: millions carried | 1.31 | 1.18, 1.06 |
+| One replica, 1.5 million: p99, ms | 58, 53, 79, 150 | 73, 381, 237, 1,303, 91 |
+| The others' p99 beside a member's empty messages, ms | 26 | 14 |
+
+**The third and fourth rows are worse, and the cause is not known.** Other work took most of the machine during them, and the one run whose counters we read throttled no member.
+Under overload the later build also stored 4% more bytes a transfer and woke its executor more often, so its blocks were probably smaller. It had other changes besides.
+
+With 30,000 signed operations a second on three replicas, the others' p99 was 14 ms with and without a member that repeats old numbers. Beside a flood of lookups, unsigned, it rose from 10 to 17 ms.
+
+## Wrong guesses
+
+We expected the loop alone to reach the trial's 1.3 to 1.5 cores. The trial had IFMA and no budgets, and made half as many pages, since it held events back.
+We also expected riding on responses to save writes by itself. It saved none until a member's turn was counted from its oldest event that was still waiting.
