@@ -16,7 +16,6 @@ use futures_util::{
 use kestrel_admission::{AdmissionControl, Refusal, Session, Taken, Unverified};
 use kestrel_api::{Problem, pb};
 use kestrel_net::{
-    arrival,
     budget::Lease,
     usage::{Party, Resource},
 };
@@ -32,6 +31,8 @@ const KEEP_ALIVE_GRID_MS: u64 = 8;
 /// So much of a session's memory is part of what every call is charged. A lease that changed with each message would
 /// have all lanes write to the same counter.
 const UNLEASED_BYTES: usize = 2 << 10;
+/// A stream has its member listed for ids without `since` only so often, since all lanes share that list.
+const BARE_IDS_INTERVAL: Duration = Duration::from_secs(10);
 /// Any batch takes as long to forward as so many of a large one's bytes.
 const BATCH_WEIGHT_BYTES: usize = 512;
 
@@ -43,6 +44,7 @@ pub(crate) struct SubmitStream {
     lease: Lease,
     /// When the last message did.
     arrived_at: Instant,
+    bare_ids_noted_at: Option<Instant>,
     /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
     ending: Option<Result<(), Problem>>,
     /// Set once a batch has ended with its outcome unknown. No reply can say that, so the stream fails.
@@ -115,7 +117,8 @@ impl Service {
                 .guarded_by(move |batch| service.check_rosters(batch))
                 .obeying_keep_alive(obeys_keep_alive),
             lease,
-            arrived_at: arrival::current(),
+            arrived_at: Instant::now(),
+            bare_ids_noted_at: None,
             ending: None,
             failure: None,
             is_rerouted: false,
@@ -160,7 +163,11 @@ impl SubmitStream {
     }
 
     /// Takes a message, an error that ends the input, or its end.
-    pub(crate) fn receive(&mut self, message: Option<Result<pb::SubmitRequest, Problem>>) {
+    pub(crate) fn receive(
+        &mut self,
+        message: Option<Result<pb::SubmitRequest, Problem>>,
+        arrived_at: Instant,
+    ) {
         let message = match message {
             Some(Ok(message)) => message,
             end => return self.ending = Some(end.transpose().map(drop)),
@@ -168,7 +175,7 @@ impl SubmitStream {
         let gateway = &self.service.gateway;
         let requests = message.batches.iter().map(|batch| batch.request_count() as u64).sum();
         gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
-        self.arrived_at = arrival::current();
+        self.arrived_at = arrived_at;
         self.session.set_date(gateway.date_for_closes(self.sender.member));
         let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
         self.ending = received.err().map(Err);
@@ -221,6 +228,11 @@ impl SubmitStream {
         let (gateway, member) = (&self.service.gateway, self.sender.member);
         match verdict {
             Ok((taken, submission)) => {
+                if self.bare_ids_noted_at.is_none_or(|at| self.arrived_at > at + BARE_IDS_INTERVAL)
+                    && gateway.note_bare_ids(member, &submission)
+                {
+                    self.bare_ids_noted_at = Some(self.arrived_at);
+                }
                 let finished = self.finished.clone();
                 gateway.forward(member, self.arrived_at, submission, move |end| {
                     finished.batches.lock().push_back((taken, end));
