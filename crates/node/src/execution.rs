@@ -131,7 +131,7 @@ impl ExecutionWorker {
             }
             let (is_due, is_sealed) =
                 (self.is_snapshot_due(&parent, header), globals.globals.begins_seal(header.height));
-            if is_due {
+            if is_due || is_sealed && !self.schedule.period.is_zero() {
                 self.last_snapshot = *header;
             }
             // Each checkpoint grows while it lives, so none waits behind another. But a sealed one takes the
@@ -157,7 +157,7 @@ impl ExecutionWorker {
 
     /// Whether `header` gets a snapshot.
     pub(crate) fn is_snapshot_due(&self, parent: &Header, header: &Header) -> bool {
-        self.schedule.is_due([&self.last_snapshot, parent, header])
+        self.schedule.is_due([&self.last_snapshot, parent, header], self.final_state().row_count())
     }
 
     /// Keeps the proof of the last of these blocks, which the ledger has made final.

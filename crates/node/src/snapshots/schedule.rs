@@ -1,14 +1,18 @@
 //! When to take a snapshot.
 //!
-//! The rule reads only final headers, so all replicas pick the same heights and a
+//! The rule reads only final headers and the rough size of the state, so replicas pick the same heights and a
 //! backup can draw one snapshot from several of them. A block that begins a seal gets a snapshot besides.
 
 use std::time::Duration;
 
 use kestrel_types::Header;
 
-/// At most this many milestones go by without a snapshot, whatever the blocks' clock does.
+/// At most this many milestones go by without a snapshot, whatever the blocks' clock does, unless the state has more rows.
 const MILESTONES_SKIPPED_MAX: u128 = 15;
+/// A load of more milestones than this in a period is *heavy*. By default that is 280,000 requests a second.
+const HEAVY_MILESTONES: u128 = 4;
+/// A snapshot is put off for at most so many periods, which bounds the log and a restart's replay.
+const PERIODS_MAX: u32 = 6;
 
 /// Snapshots fall on *milestones*. Each request and each block is a fraction of the way to the next
 /// one, because each costs a restart some time to replay.
@@ -46,8 +50,20 @@ impl Schedule {
         parent.requests_total < limit && limit <= header.requests_total
     }
 
+    /// Under a heavy load a snapshot rewrites most of the state, and would take more of the disk than the log and the
+    /// history together. So it waits for about as many requests as the state has `rows`, and costs each one row.
+    fn is_too_costly(&self, [last, header]: [&Header; 2], rows: u64) -> bool {
+        let requests = u128::from(header.requests_total.saturating_sub(last.requests_total));
+        let passed = Duration::from_micros(header.time.0.saturating_sub(last.time.0));
+        let heavy = HEAVY_MILESTONES * u128::from(self.requests);
+        // Replicas may count the rows some blocks apart.
+        requests < 1 << rows.max(1).ilog2()
+            && passed < self.period * PERIODS_MAX
+            && requests * self.period.as_micros() > heavy * passed.as_micros()
+    }
+
     /// Whether `header`, which follows `parent`, gets a snapshot, when `last` got the last one.
-    pub(crate) fn is_due(&self, [last, parent, header]: [&Header; 3]) -> bool {
+    pub(crate) fn is_due(&self, [last, parent, header]: [&Header; 3], rows: u64) -> bool {
         let (requests, blocks) = (u128::from(self.requests), u128::from(self.blocks.max(1)));
         let milestone = |header: &Header| {
             let by_requests = u128::from(header.requests_total) * blocks / requests;
@@ -59,7 +75,10 @@ impl Schedule {
             || milestone(header) > milestone(last) + MILESTONES_SKIPPED_MAX;
         // A snapshot records its timeline, so a new timeline's first block gets one.
         let begins_timeline = header.term.timeline() != parent.term.timeline();
-        begins_timeline || milestone(header) > milestone(parent) && rested
+        begins_timeline
+            || milestone(header) > milestone(parent)
+                && rested
+                && !self.is_too_costly([last, header], rows)
     }
 }
 
@@ -70,7 +89,7 @@ mod tests {
     use super::*;
 
     /// The snapshots taken in ten minutes of 500 blocks a second.
-    fn snapshots(schedule: Schedule, rate: u64, block_us: u64) -> usize {
+    fn snapshots(schedule: Schedule, rate: u64, block_us: u64, rows: u64) -> usize {
         let header = |height| Header {
             height: Height(height),
             time: Timestamp(height * block_us),
@@ -79,7 +98,7 @@ mod tests {
         };
         let mut last = header(0);
         let mut take = |&height: &u64| {
-            let due = schedule.is_due([&last, &header(height - 1), &header(height)]);
+            let due = schedule.is_due([&last, &header(height - 1), &header(height)], rows);
             last = if due { header(height) } else { last };
             due
         };
@@ -94,8 +113,25 @@ mod tests {
             ("a million a second", 1_000_000, 2000, 39),
             ("the same with a stuck clock", 1_000_000, 0, 36),
         ] {
-            assert_eq!(snapshots(Schedule::default(), rate, block_us), expected, "{what}");
+            assert_eq!(
+                snapshots(Schedule::default(), rate, block_us, 3_000_000),
+                expected,
+                "{what}"
+            );
         }
-        assert_eq!(snapshots(Schedule::every_blocks(1000), 60_000, 0), 300);
+        assert_eq!(snapshots(Schedule::every_blocks(1000), 60_000, 0, 1 << 40), 300);
+    }
+
+    #[test]
+    fn only_a_heavy_load_on_a_large_state_makes_them_rarer() {
+        for (what, rate, block_us, rows, expected) in [
+            ("the daily peak, with a full table of ids", 120_000, 2000, 37_000_000, 39),
+            ("a large ledger at that peak", 120_000, 2000, 283_000_000, 39),
+            ("one for each 33 million requests", 500_000, 2000, 43_000_000, 8),
+            ("one in 90 s", 1_000_000, 2000, 283_000_000, 6),
+            ("a stuck clock", 1_000_000, 0, 283_000_000, 2),
+        ] {
+            assert_eq!(snapshots(Schedule::default(), rate, block_us, rows), expected, "{what}");
+        }
     }
 }
