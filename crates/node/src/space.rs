@@ -59,7 +59,7 @@ enum Inodes {
 
 /// Frees the ballast's space for a start. That works on a disk with no byte left.
 pub(crate) fn release_ballast(disk: &impl Disk) -> io::Result<()> {
-    let mut names = disk.list()?;
+    let mut names = disk.list_loose()?;
     names.retain(|name| name == BALLAST || file_names().any(|it| it == *name));
     names.iter().try_for_each(|name| disk.remove(name))?;
     if names.is_empty() { Ok(()) } else { disk.sync() }

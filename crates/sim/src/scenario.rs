@@ -159,9 +159,10 @@ impl Scenario {
         Options { boot_id: boot.to_string(), ..self.options.clone() }
     }
 
-    /// Every other seed has no filters either, so that each id costs a read.
+    /// Every other seed has no filters either, so that each id costs a read. Volumes are small too.
     pub(crate) fn shrink_id_slices(&mut self, seed: u64) {
         self.options.history.id_slice_entries = 4;
+        self.options.history.volume_files = 2 + seed % 5;
         self.options.history.id_filter_bytes_max *= seed as usize % 2;
     }
 

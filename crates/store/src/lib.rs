@@ -8,7 +8,7 @@ mod log;
 pub mod snapshot;
 mod version;
 
-pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile};
+pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile, Volume};
 pub use history::{History, HistoryOptions, HistoryOwner, HistoryReader, Lineage, Salt};
 pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner, ScannedLog};
 pub use version::{FOREIGN_DATA, left_out};

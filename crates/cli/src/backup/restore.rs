@@ -537,10 +537,11 @@ fn endorse(certificate: &mut Certificate, cluster: ClusterId, keys: &[SigningKey
 fn copy_files(from: &RealDisk, to: &Path) -> Result<()> {
     let to = RealDisk::new(to)?;
     for name in from.list()? {
-        let copy = to.path().join(&name);
-        fs::copy(from.path().join(&name), &copy)
-            .and_then(|_| fs::File::open(&copy)?.sync_all())
-            .with_context(|| format!("cannot write {}", copy.display()))?;
+        let copy = |copy: &Path| {
+            fs::copy(from.path_of(&name), copy).and_then(|_| fs::File::open(copy)?.sync_all())
+        };
+        to.make_with(&name, copy)
+            .with_context(|| format!("cannot write {}", to.path_of(&name).display()))?;
     }
     Ok(to.sync()?)
 }

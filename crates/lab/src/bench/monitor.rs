@@ -10,6 +10,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use kestrel_store::{Disk, RealDisk};
 use kestrel_types::{ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep_until, timeout_at};
@@ -295,9 +296,10 @@ pub(super) fn data_bytes(cluster: &Cluster) -> u64 {
 }
 
 fn file_bytes(cluster: &Cluster, id: ReplicaId, prefix: &str) -> u64 {
-    let files = fs::read_dir(cluster.data_dir(id)).into_iter().flatten().flatten();
-    let named = files.filter(|file| file.file_name().to_string_lossy().starts_with(prefix));
-    named.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+    let directory = Some(cluster.data_dir(id)).filter(|it| it.is_dir());
+    let Some(disk) = directory.and_then(|it| RealDisk::new(it).ok()) else { return 0 };
+    let named = disk.list().into_iter().flatten().filter(|name| name.starts_with(prefix));
+    named.filter_map(|name| Some(fs::metadata(disk.path_of(&name)).ok()?.len())).sum()
 }
 
 pub(super) fn peak_rss_mib(pid: u32) -> f64 {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use kestrel_types::{
     AccountId, Amount, Balance, Batch, Block, BlockId, Certificate, Claim, ClientId, Currencies,
     Currency, Effect, Executed, FinalBlock, Header, Incarnation, KeyId, MemberId, Opening,
-    Operation, Outcome, Parcel, ReplicaId, Request, Seq, Signature, Ticket, TimelineId, Timestamp,
-    Transfer, codec,
+    Operation, Outcome, Parcel, ReplicaId, Request, RulesVersion, Seq, Signature, Ticket,
+    TimelineId, Timestamp, Transfer, codec,
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
@@ -59,7 +59,11 @@ impl Blocks {
         Self {
             transfers_per_block,
             rng: SmallRng::seed_from_u64(1),
-            header: Header { time: Timestamp(1_800_000_000_000_000), ..Header::default() },
+            header: Header {
+                time: Timestamp(1_800_000_000_000_000),
+                rules: RulesVersion::NEWEST,
+                ..Header::default()
+            },
             accounts: vec![(START_BALANCE, 0); (MEMBERS * ACCOUNTS_PER_MEMBER) as usize + 1],
             seqs: vec![0; MEMBERS as usize + 1],
         }

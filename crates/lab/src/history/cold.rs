@@ -6,7 +6,7 @@
 use std::{fmt, fs, path::Path, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_store::{History, HistoryOptions, RealDisk, history::StatementQuery};
+use kestrel_store::{Disk, History, HistoryOptions, RealDisk, history::StatementQuery};
 use kestrel_types::{ClientId, MemberId, Place, Receipt, Seq};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rustix::fs::{Advice, fadvise};
@@ -45,8 +45,9 @@ impl Latency {
 }
 
 fn from_cold<T>(dir: &Path, ask: impl FnOnce() -> Result<T>) -> Result<(T, f64)> {
-    for entry in fs::read_dir(dir)? {
-        fadvise(fs::File::open(entry?.path())?, 0, None, Advice::DontNeed)?;
+    let disk = RealDisk::new(dir)?;
+    for name in disk.list()? {
+        fadvise(fs::File::open(disk.path_of(&name))?, 0, None, Advice::DontNeed)?;
     }
     let start = Instant::now();
     Ok((ask()?, start.elapsed().as_secs_f64() * 1e3))

@@ -35,6 +35,9 @@ pub struct Args {
     /// Transfers in a block: 120 at 60,000/s, 2,000 at 1,000,000/s
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..))]
     block: u64,
+    /// The most blocks in a segment. With 1, a short run makes an old ledger's number of files
+    #[arg(long, default_value_t = HistoryOptions::default().segment_blocks_max)]
+    segment_blocks: u32,
     /// Entries on a page of a statement
     #[arg(long, default_value_t = 1000)]
     page: usize,
@@ -87,7 +90,8 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
 /// Writes a history, opens it again and asks it things.
 pub fn run(args: &Args) -> Result<Report> {
     let dir = tempfile::Builder::new().prefix("kestrel-history-").tempdir_in(&args.dir)?;
-    let open = || History::open(RealDisk::new(dir.path())?, HistoryOptions::default());
+    let options = HistoryOptions { segment_blocks_max: args.segment_blocks, ..Default::default() };
+    let open = || History::open(RealDisk::new(dir.path())?, options);
     let (mut history, mut blocks) = (open()?, Blocks::new(args.block as usize));
     let count = args.transfers.div_ceil(args.block).max(1);
     let mut report = Report { transfers: count * args.block, ..Report::default() };

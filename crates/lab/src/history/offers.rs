@@ -1,6 +1,10 @@
 //! `kestrel-lab offers`: what a history of offers and acceptances costs a replica, stage by stage.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{
+    fmt,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use kestrel_ledger::{Ledger, Options};
@@ -46,7 +50,7 @@ pub struct Report {
     window_ns: f64,
     /// Reading one member's events from the disk.
     catch_up_ns: f64,
-    /// Loading the index of payment ids after a start, in all.
+    /// Opening the history and loading the index of payment ids, by the clock and on all cores.
     load_ms: f64,
     /// The memory of that index.
     index_mb: f64,
@@ -98,12 +102,12 @@ pub fn run(args: &Args) -> Result<Report> {
     let (is_any_used, search) = timed(|| is_any_used(&reader, &ids));
     let index_bytes = reader.id_index_bytes();
     drop((history, reader));
-    let mut history = open(HistoryOptions::default())?;
-    let ((), load) = timed(|| {
-        while history.reader().is_loading_ids() {
-            history.tend_ids();
-        }
-    });
+    let (began, open_threads) = (Instant::now(), rayon::current_num_threads());
+    let mut history = open(HistoryOptions { open_threads, ..Default::default() })?;
+    while history.reader().is_loading_ids() {
+        history.tend_ids();
+    }
+    let load = began.elapsed();
     ensure!(!is_any_used?, "a new id was found");
 
     let operations = (blocks as usize * BLOCK) as f64;

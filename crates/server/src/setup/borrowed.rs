@@ -43,10 +43,11 @@ pub(crate) fn copy_final_blocks(from: &Path, to: &RealDisk, id: ReplicaId) -> Re
     require_whole(&RealDisk::new(from)?)?;
     to.replace(UNFINISHED, &[])?;
     held.into_iter().filter(is_final).try_for_each(|name| to.remove(&name))?;
-    for name in RealDisk::new(from)?.list()?.into_iter().filter(is_final) {
-        let copy = to.path().join(&name);
-        fs::copy(from.join(&name), &copy)?;
-        fs::File::open(copy)?.sync_all()?;
+    let from = RealDisk::new(from)?;
+    for name in from.list()?.into_iter().filter(is_final) {
+        to.make_with(&name, |copy| {
+            fs::copy(from.path_of(&name), copy).and_then(|_| fs::File::open(copy)?.sync_all())
+        })?;
     }
     to.sync()?;
     reassign_history(to, id)?;

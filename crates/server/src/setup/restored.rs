@@ -56,7 +56,8 @@ fn listing(history: &RealDisk) -> io::Result<String> {
     let mut names = history.list()?;
     names.retain(|name| name.starts_with("history-"));
     names.sort_unstable();
-    let line = |name| Ok(format!("{name} {}\n", fs::metadata(history.path().join(name))?.len()));
+    let line =
+        |name: &String| Ok(format!("{name} {}\n", fs::metadata(history.path_of(name))?.len()));
     names.iter().map(line).collect()
 }
 
@@ -76,7 +77,7 @@ pub(crate) fn adopt(
     data: &RealDisk,
     is_restored: impl FnOnce() -> bool,
 ) -> Result<(), Fatal> {
-    let names = data.list()?;
+    let names = data.list_loose()?;
     let has = |prefix| names.iter().any(|name| name.starts_with(prefix));
     // A log says whose the directory is, and booting checks that.
     if has("log-") {
@@ -98,8 +99,9 @@ pub(crate) fn adopt(
     if from.is_dir() {
         // The settings' directory may be read-only. The history is then copied, and stays there too.
         _ = fs::write(pointer, fs::canonicalize(data.path())?.as_os_str().as_encoded_bytes());
-        for name in RealDisk::new(from)?.list()?.iter().filter(|name| *name != LIST) {
-            move_or_copy(&from.join(name), &data.path().join(name))?;
+        let history = RealDisk::new(from)?;
+        for name in history.list()?.iter().filter(|name| *name != LIST) {
+            data.make_with(name, |to| move_or_copy(&history.path_of(name), to))?;
         }
         data.sync()?;
         // What had to be copied stays, for the operator to delete.

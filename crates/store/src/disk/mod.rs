@@ -2,14 +2,19 @@
 //!
 //! Nothing is durable until it is synced. A file's bytes need [`File::sync`]; its name, and the
 //! loss of a name, need [`Disk::sync`]. Power loss keeps any part of the rest, in any order.
+//!
+//! A long history has millions of files, which take seconds to list. So those with certain names belong to
+//! [volumes](Volume), and the others can be listed without them.
 
 mod real;
 mod sim;
+mod volume;
 
 use std::{io, ops::Range};
 
 pub use real::{RealDisk, RealFile};
 pub use sim::{SimDisk, SimFile};
+pub use volume::Volume;
 
 /// A directory. Clones share it. Every error says what was being done to which file.
 pub trait Disk: Clone + Send + Sync + 'static {
@@ -23,7 +28,27 @@ pub trait Disk: Clone + Send + Sync + 'static {
     fn open(&self, name: &str) -> io::Result<Self::File>;
 
     /// The names of all files, sorted.
-    fn list(&self) -> io::Result<Vec<String>>;
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = self.list_loose()?;
+        for volume in self.volumes()? {
+            names.extend(self.list_volume(volume)?);
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// The names of the files that are in no volume, sorted.
+    fn list_loose(&self) -> io::Result<Vec<String>>;
+
+    /// The volumes that may have files, sorted.
+    fn volumes(&self) -> io::Result<Vec<Volume>>;
+
+    /// The names of a volume's files, sorted.
+    fn list_volume(&self, volume: Volume) -> io::Result<Vec<String>>;
+
+    /// A number that changes when a volume gains or loses a name, unless that follows within a tick of the system's
+    /// clock. `None` if there is no such volume.
+    fn volume_stamp(&self, volume: Volume) -> io::Result<Option<u64>>;
 
     /// Atomically gives a file another name, in place of any file that has it.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

@@ -1,18 +1,23 @@
 //! A directory of the operating system's.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use super::{Disk, File};
+use parking_lot::Mutex;
+
+use super::{Disk, File, Volume};
 
 /// A real directory. What it creates, only its owner can read.
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     path: Arc<Path>,
+    /// The volumes whose directories the next sync must cover.
+    unsynced: Arc<Mutex<BTreeSet<Volume>>>,
 }
 
 /// A file of a [`RealDisk`].
@@ -36,6 +41,22 @@ fn sync_directory(path: &Path) -> io::Result<()> {
     fs::File::open(path).and_then(|directory| directory.sync_all()).map_err(cannot("sync", path))
 }
 
+fn names_in(path: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(path).map_err(cannot("list", path))? {
+        names.extend(entry.map_err(cannot("list", path))?.file_name().into_string());
+    }
+    names.sort_unstable();
+    Ok(names)
+}
+
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 impl RealDisk {
     /// Opens the directory, making it and its parents if need be.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
@@ -44,7 +65,7 @@ impl RealDisk {
         let mut builder = fs::DirBuilder::new();
         builder.recursive(true).mode(0o700).create(&path).map_err(cannot("create", &path))?;
         path.ancestors().skip(1).take(missing).try_for_each(sync_directory)?;
-        Ok(Self { path: path.into() })
+        Ok(Self { path: path.into(), unsynced: Arc::default() })
     }
 
     /// Where the directory is.
@@ -52,8 +73,39 @@ impl RealDisk {
         &self.path
     }
 
+    /// Where the file of this name is.
+    pub fn path_of(&self, name: &str) -> PathBuf {
+        match Volume::of_file(name) {
+            Some(volume) => self.path.join(volume.directory()).join(name),
+            None => self.path.join(name),
+        }
+    }
+
+    /// Has `make` put a file of this name at the path that it is given. The next sync covers the name.
+    pub fn make_with<T>(
+        &self,
+        name: &str,
+        make: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        if let Some(directory) = Volume::of_file(name).map(|it| self.path.join(it.directory())) {
+            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+            made.map_err(cannot("create", &directory))?;
+        }
+        make(&self.path_of(name)).inspect(|_| self.note_change(name))
+    }
+
+    fn note_change(&self, name: &str) {
+        Volume::of_file(name).inspect(|volume| _ = self.unsynced.lock().insert(*volume));
+    }
+
+    /// A volume's directory goes with its last file.
+    fn note_removal(&self, name: &str) {
+        self.note_change(name);
+        Volume::of_file(name).inspect(|it| _ = fs::remove_dir(self.path.join(it.directory())));
+    }
+
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<RealFile> {
-        let path = self.path.join(name);
+        let path = self.path_of(name);
         let file = options.read(true).open(&path).map_err(cannot("open", &path))?;
         Ok(RealFile { file, path })
     }
@@ -64,7 +116,9 @@ impl Disk for RealDisk {
 
     fn create(&self, name: &str) -> io::Result<RealFile> {
         self.remove(name)?;
-        self.open_with(name, fs::OpenOptions::new().write(true).create_new(true).mode(0o600))
+        self.make_with(name, |_| {
+            self.open_with(name, fs::OpenOptions::new().write(true).create_new(true).mode(0o600))
+        })
     }
 
     fn open(&self, name: &str) -> io::Result<RealFile> {
@@ -78,29 +132,55 @@ impl Disk for RealDisk {
         }
     }
 
-    fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path).map_err(cannot("list", &self.path))? {
-            names.extend(entry.map_err(cannot("list", &self.path))?.file_name().into_string());
-        }
-        names.sort_unstable();
+    fn list_loose(&self) -> io::Result<Vec<String>> {
+        let mut names = names_in(&self.path)?;
+        names.retain(|name| Volume::of_directory(name).or(Volume::of_file(name)).is_none());
         Ok(names)
     }
 
+    fn volumes(&self) -> io::Result<Vec<Volume>> {
+        let names = names_in(&self.path)?;
+        let volumes = BTreeSet::from_iter(names.iter().filter_map(|it| Volume::of_directory(it)));
+        Ok(volumes.into_iter().collect())
+    }
+
+    fn list_volume(&self, volume: Volume) -> io::Result<Vec<String>> {
+        let mut names =
+            unless_absent(names_in(&self.path.join(volume.directory())))?.unwrap_or_default();
+        names.retain(|name| Volume::of_file(name) == Some(volume));
+        // A process that was killed may not have synced what this one now sees.
+        self.unsynced.lock().insert(volume);
+        Ok(names)
+    }
+
+    fn volume_stamp(&self, volume: Volume) -> io::Result<Option<u64>> {
+        let path = self.path.join(volume.directory());
+        let found = unless_absent(fs::metadata(&path)).map_err(cannot("measure", &path))?;
+        Ok(found.map(|it| (it.mtime() as u64) << 30 | it.mtime_nsec() as u64))
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let from = self.path.join(from);
-        fs::rename(&from, self.path.join(to)).map_err(cannot("rename", &from))
+        let path = self.path_of(from);
+        self.make_with(to, |to| fs::rename(&path, to).map_err(cannot("rename", &path)))?;
+        self.note_removal(from);
+        Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.path.join(name);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.map_err(cannot("remove", &path)),
-        }
+        let path = self.path_of(name);
+        let removed = unless_absent(fs::remove_file(&path)).map_err(cannot("remove", &path))?;
+        removed.inspect(|()| self.note_removal(name));
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
+        // The lock is held throughout, or another thread's sync could end before these are durable.
+        let mut unsynced = self.unsynced.lock();
+        for volume in unsynced.iter() {
+            unless_absent(sync_directory(&self.path.join(volume.directory())))?;
+        }
+        unsynced.clear();
+        drop(unsynced);
         sync_directory(&self.path)
     }
 

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, File};
+use super::{Disk, File, Volume};
 
 /// Writes tear at multiples of this. It is tiny, so that tiny records tear too.
 const SECTOR_BYTES: usize = 32;
@@ -192,6 +192,10 @@ impl SimDisk {
         Self::holding(&self.0.lock().durable_names, |contents| &contents.durable)
     }
 
+    fn names_of(&self, volume: Option<Volume>) -> Vec<String> {
+        self.0.lock().names.keys().filter(|it| Volume::of_file(it) == volume).cloned().collect()
+    }
+
     fn holding(names: &BTreeMap<String, Inode>, bytes: fn(&Contents) -> &Vec<u8>) -> Self {
         let copy = |(name, inode): (&String, &Inode)| {
             (name.clone(), Contents::inode(bytes(&inode.lock()).clone()))
@@ -342,6 +346,25 @@ impl Disk for SimDisk {
 
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.0.lock().names.keys().cloned().collect())
+    }
+
+    fn list_loose(&self) -> io::Result<Vec<String>> {
+        Ok(self.names_of(None))
+    }
+
+    fn volumes(&self) -> io::Result<Vec<Volume>> {
+        let mut volumes = Vec::from_iter(self.list()?.iter().filter_map(|it| Volume::of_file(it)));
+        volumes.dedup();
+        Ok(volumes)
+    }
+
+    fn list_volume(&self, volume: Volume) -> io::Result<Vec<String>> {
+        Ok(self.names_of(Some(volume)))
+    }
+
+    fn volume_stamp(&self, volume: Volume) -> io::Result<Option<u64>> {
+        let names = Some(self.names_of(Some(volume)).concat()).filter(|it| !it.is_empty());
+        Ok(names.map(|it| crc32fast::hash(it.as_bytes()).into()))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -132,6 +132,10 @@ impl Catalog {
 
     /// Where the segment that holds this height is, or would be.
     fn position(&self, height: Height) -> usize {
+        // A start adds millions of segments, nearly all at the end.
+        if self.segments.back().is_some_and(|last| last.summary.last < height) {
+            return self.segments.len();
+        }
         self.segments.partition_point(|segment| segment.summary.last < height)
     }
 
@@ -143,8 +147,18 @@ impl Catalog {
     }
 
     /// The segments that do not end before this height, lowest first.
-    pub(super) fn segments_from(&self, height: Height) -> impl Iterator<Item = &Segment> {
+    pub(super) fn segments_from(&self, height: Height) -> impl ExactSizeIterator<Item = &Segment> {
         self.segments.range(self.position(height)..)
+    }
+
+    /// The segments that hold any height from `first` through `last`, lowest first.
+    pub(super) fn segments_between(
+        &self,
+        first: Height,
+        last: Height,
+    ) -> impl DoubleEndedIterator<Item = &Segment> {
+        let end = self.segments.partition_point(|segment| segment.summary.first <= last);
+        self.segments.range(self.position(first).min(end)..end)
     }
 
     /// The first segment that does not end before this time.
@@ -209,6 +223,10 @@ impl Catalog {
         serials.extend(self.skips.remove_through(height));
         self.deleted_through = height;
         serials
+    }
+
+    pub(super) fn held_blocks(&self) -> u64 {
+        self.held_blocks
     }
 
     pub(super) fn missing_blocks(&self) -> u64 {

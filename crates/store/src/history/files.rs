@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, io};
 use kestrel_types::codec;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Disk, File, frame, version::unreadable};
+use crate::{Disk, File, Volume, frame, version::unreadable};
 
 /// How much is left unwritten in the operating system's cache. A sync of the log may have to wait
 /// for this much.
@@ -42,7 +42,16 @@ pub(super) struct Serial(pub(super) u64);
 impl Serial {
     /// Those that have a file on this disk.
     pub(super) fn all(disk: &impl Disk) -> io::Result<BTreeSet<Self>> {
-        Ok(disk.list()?.iter().filter_map(|name| Self::of_file(name)).collect())
+        Ok(Self::among(&disk.list()?))
+    }
+
+    /// Those that have one of these files.
+    pub(super) fn among(names: &[String]) -> BTreeSet<Self> {
+        names.iter().filter_map(|name| Self::of_file(name)).collect()
+    }
+
+    pub(super) fn volume(self) -> Option<Volume> {
+        Volume::of_number(self.0)
     }
 
     /// The serial in a file's name.

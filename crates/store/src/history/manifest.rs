@@ -80,7 +80,7 @@ fn records(disk: &impl Disk) -> io::Result<Vec<Record>> {
     let written = FORMAT.read_copy(disk, MANIFEST)?;
     let written = written.map(|(owner, floor)| Record { name: MANIFEST.into(), owner, floor });
     let mut records = Vec::from_iter(written);
-    for name in disk.list()? {
+    for name in disk.list_loose()? {
         if let Some(floor) = name.strip_prefix(FLOOR_PREFIX).and_then(|it| it.parse().ok())
             && let Some(owner) = FLOOR_FORMAT.read_copy(disk, &name)?
         {

@@ -15,6 +15,7 @@
 //! history-N.blocks     see `segment`               in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
 //! history-M.index      see `skip`                  a skip index has no blocks
+//! history-heads-V      see `volumes`               once there are many segments
 //! history-ids-D-N      see `id_index`              once there are many payment ids
 //! tail-HEIGHT-HASH     see `fill`                  blocks that are not yet proven
 //! ```
@@ -26,15 +27,19 @@
 mod catalog;
 mod files;
 mod floor;
+mod growth;
 mod id_index;
 mod index;
 mod inventory;
 mod manifest;
+mod opening;
+mod parallel;
 mod query;
 mod repair;
 mod segment;
 mod shared;
 mod varint;
+mod volumes;
 mod writer;
 
 pub use catalog::Extent;
@@ -84,6 +89,10 @@ pub struct HistoryOptions {
     pub id_filter_bytes_max: usize,
     /// A slice of the index of payment ids is split once it has more entries. Up to half as many need no file.
     pub id_slice_entries: usize,
+    /// How many segments and skip indexes a [volume](crate::Volume) takes, up to 1,000. As many come before the first.
+    pub volume_files: u64,
+    /// How many threads opening may use.
+    pub open_threads: usize,
 }
 
 impl Default for HistoryOptions {
@@ -100,6 +109,8 @@ impl Default for HistoryOptions {
             scrub_bytes_per_second: 16 << 20,
             id_filter_bytes_max: 1 << 30,
             id_slice_entries: 2 << 20,
+            volume_files: crate::Volume::NUMBERS,
+            open_threads: 1,
         }
     }
 }

@@ -57,7 +57,7 @@ pub(super) struct Scan {
 pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     const DAMAGED: Option<&str> = Some("a part of its log is damaged or missing");
     let mut scan = Scan::default();
-    for name in disk.list()?.into_iter().filter(|name| Segment::is_name(name)) {
+    for name in disk.list_loose()?.into_iter().filter(|name| Segment::is_name(name)) {
         let bytes = disk.read(&name)?.unwrap_or_default();
         if !scan.is_broken && scan.read_segment(&name, &bytes, life.owner)? {
             continue;
@@ -256,7 +256,7 @@ impl Scan {
 
 /// A log that starts afresh uses the same names again, and a second cut must not replace the first.
 pub(crate) fn unused_name(disk: &impl Disk, name: String) -> io::Result<String> {
-    let (taken, numbered) = (disk.list()?, (2u64..).map(|count| format!("{name}.{count}")));
+    let (taken, numbered) = (disk.list_loose()?, (2u64..).map(|count| format!("{name}.{count}")));
     let unused = [name.clone()].into_iter().chain(numbered).find(|it| !taken.contains(it));
     Ok(unused.expect("a directory has only so many files"))
 }

@@ -51,7 +51,7 @@ impl<D: Disk> Draft<D> {
                     == (summary.anchor.header(), &summary.manifest, summary.chunks)
             })
         };
-        if disk.list()?.iter().any(|found| found == name)
+        if disk.list_loose()?.iter().any(|found| found == name)
             && let file = disk.open(name)?
             && let Some(head) = frame::read(&file, 0, 0)?.filter(is_same)
         {

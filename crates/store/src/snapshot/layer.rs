@@ -35,7 +35,11 @@ pub fn name(height: Height) -> String {
 
 /// The heights of a replica's snapshots, lowest first.
 pub fn heights(disk: &impl Disk) -> io::Result<Vec<Height>> {
-    Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect())
+    Ok(disk
+        .list_loose()?
+        .iter()
+        .filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok())
+        .collect())
 }
 
 /// The name that a snapshot's file takes when it is only a lower layer of a later one.

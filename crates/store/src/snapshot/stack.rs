@@ -131,7 +131,7 @@ impl<D: Disk> SnapshotFile<D> {
 /// Durably removes every snapshot of a replica but these, and every layer that these do not read.
 /// They must be durable already. Each step leaves them whole, so a crash may keep any of the steps.
 pub fn keep_only<D: Disk>(disk: &D, kept: &[&SnapshotFile<D>]) -> io::Result<()> {
-    for name in disk.list()? {
+    for name in disk.list_loose()? {
         let Some(height) = layer::height_in(&name) else { continue };
         let is_top = kept.iter().any(|file| file.height() == height);
         let is_lower = kept.iter().any(|file| file.layers().skip(1).any(|it| it == height));

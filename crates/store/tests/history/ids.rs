@@ -16,6 +16,7 @@ fn options(seed: u64) -> HistoryOptions {
         segment_blocks_max: 4,
         id_slice_entries: 16,
         id_filter_bytes_max: [0, 1 << 20][seed as usize % 2],
+        open_threads: [1, 3][seed as usize / 2 % 2],
         ..HistoryOptions::default()
     }
 }
@@ -127,6 +128,18 @@ fn a_start_loads_only_the_newest_ids_and_finds_every_id_while_it_loads_all() {
     check(&history, &chain);
     settle(&mut history);
     assert!(!history.reader().is_loading_ids() && reads_for_new_ids(&disk, &history) <= 2);
+    check(&history, &chain);
+}
+
+#[test]
+fn a_start_on_several_threads_has_the_newest_ids_at_once() {
+    let (disk, chain) = (SimDisk::new(), Chain::of_size(3, 200, 600));
+    let options = HistoryOptions { id_slice_entries: 1 << 20, ..options(3) };
+    aged(&disk, options, &chain);
+    let alone = History::open(disk.clone(), HistoryOptions { open_threads: 1, ..options }).unwrap();
+    assert!(alone.reader().is_loading_ids());
+    let history = History::open(disk.clone(), options).unwrap();
+    assert!(!history.reader().is_loading_ids() && reads_for_new_ids(&disk, &history) == 0);
     check(&history, &chain);
 }
 

@@ -2,7 +2,13 @@
 //!
 //! The index holds nothing that cannot be made again, so no failure in its files stops the history.
 
-use std::{collections::BTreeSet, hint::black_box, io, sync::atomic::Ordering};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hint::black_box,
+    io,
+    ops::RangeInclusive,
+    sync::atomic::Ordering,
+};
 
 use kestrel_types::Height;
 use rangemap::RangeInclusiveSet;
@@ -21,6 +27,7 @@ use crate::{
         HistoryOptions, Salt,
         catalog::Catalog,
         index::{ids::is_id, mentions::Posting},
+        parallel::map_on,
         shared::Shared,
     },
 };
@@ -51,17 +58,33 @@ pub(super) fn pending_max(stored: usize, options: &HistoryOptions) -> usize {
 }
 
 fn held(catalog: &Catalog) -> RangeInclusiveSet<u64> {
-    catalog.segments_from(Height(0)).map(|it| heights(&it.summary)).collect()
+    let mut runs = Vec::<RangeInclusive<u64>>::new();
+    for heights in catalog.segments_from(Height(0)).map(|it| heights(&it.summary)) {
+        let before = runs.pop_if(|run| run.end() + 1 == *heights.start());
+        runs.push(*before.as_ref().unwrap_or(&heights).start()..=*heights.end());
+    }
+    runs.into_iter().collect()
 }
 
 impl<D: Disk> Keeper<D> {
     /// Takes up the files that are of use to the segments in the catalog, and removes the others.
     pub(in crate::history) fn open(shared: &Shared<D>, salt: Salt) -> io::Result<Self> {
         let (layout, catalog) = (Layout::new(salt, &shared.options), shared.catalog.read());
-        let mut unused = BTreeSet::from_iter(shared.disk.list()?);
+        let mut unused = BTreeSet::from_iter(shared.disk.list_loose()?);
         unused.retain(|name| name.starts_with(PREFIX));
         let found = unused.iter().filter_map(|name| Prefix::of_file(name));
-        let found = BTreeSet::from_iter(found.map(|it| (it.first_entry(), it.depth)));
+        let open = |prefix: Prefix| {
+            let opened = SliceFile::open(&shared.disk, prefix).ok();
+            let opened = opened.filter(|it| it.0.identity.layout == layout).map(
+                |(file, coverage, pending)| {
+                    let mut slice = Slice::new(prefix, Some(file), RangeInclusiveSet::new());
+                    slice.pending.merge(&pending);
+                    (slice, coverage)
+                },
+            );
+            ((prefix.first_entry(), prefix.depth), opened)
+        };
+        let mut found = BTreeMap::from_iter(map_on(shared.options.open_threads, found, open));
         let mut by_serial = Vec::from_iter(catalog.segments_from(Height(0)).map(|it| &it.summary));
         by_serial.sort_unstable_by_key(|it| std::cmp::Reverse(it.serial));
 
@@ -69,18 +92,14 @@ impl<D: Disk> Keeper<D> {
         let mut prefixes = Vec::from_iter(IdIndex::first_prefixes().rev());
         while let Some(prefix) = prefixes.pop() {
             // A split removes the whole only once both halves are durable.
-            let opened =
-                unused.contains(&prefix.file()).then(|| SliceFile::open(&shared.disk, prefix));
-            let opened = opened.and_then(Result::ok).filter(|it| it.0.identity.layout == layout);
+            let opened = found.remove(&(prefix.first_entry(), prefix.depth)).flatten();
             let mut deeper =
                 found.range((prefix.first_entry(), prefix.depth + 1)..=(prefix.last_entry(), 0));
             let mut lacking = known.clone();
-            if let Some((file, coverage, pending)) = opened {
+            if let Some((slice, coverage)) = opened {
                 coverage.verify(&catalog, &by_serial).into_iter().for_each(|it| lacking.remove(it));
                 unused.remove(&prefix.file());
-                let mut slice = Slice::new(prefix, Some(file), lacking);
-                slice.pending.merge(&pending);
-                slices.push(slice);
+                slices.push(Slice { lacking, ..slice });
             } else if deeper.next().is_some() {
                 prefixes.extend(prefix.halves().into_iter().rev());
             } else {
@@ -92,7 +111,7 @@ impl<D: Disk> Keeper<D> {
 
         let generations =
             slices.iter().filter_map(|it| Some(it.file.as_ref()?.identity.generation));
-        let keeper = Self {
+        let mut keeper = Self {
             loader: Loader::new(&slices),
             stored: slices.iter().map(Slice::stored_entries).sum(),
             next_generation: generations.max().map_or(0, |last| last.saturating_add(1)),
@@ -102,6 +121,13 @@ impl<D: Disk> Keeper<D> {
             owed: 0,
         };
         *shared.id_index.write() = IdIndex::new(layout, slices, known);
+        // An index that lacks far more is being made again, which takes sweeps and must not hold up the start.
+        while shared.options.open_threads > 1
+            && keeper.pending < 2 * pending_max(keeper.stored, &shared.options)
+            && let Some(added) = keeper.loader.load_many(shared)
+        {
+            keeper.pending += added;
+        }
         Ok(keeper)
     }
 

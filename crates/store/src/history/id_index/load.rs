@@ -1,17 +1,24 @@
-//! Reads the ids that any slice lacks from the segments' own indexes, a step at a time, the newest first.
+//! Reads the ids that any slice lacks from the segments' own indexes, the newest first: a step at a time, or at a
+//! start many segments at once.
 
 use std::io;
 
 use kestrel_types::Height;
 use rangemap::RangeInclusiveSet;
 
-use super::{Slice, coverage::heights};
+use super::{IdIndex, Slice, coverage::heights};
 use crate::{
     Disk,
     history::{
         catalog::Stage,
         files::{IndexFile, Serial},
-        index::{SLICE_ROWS, ids::is_id, mentions::Posting, table::Cursor},
+        index::{
+            SLICE_ROWS,
+            ids::is_id,
+            mentions::Posting,
+            table::{Cursor, Root},
+        },
+        parallel::map_on,
         segment::Summary,
         shared::Shared,
     },
@@ -19,6 +26,9 @@ use crate::{
 
 /// What a segment counts for besides its rows.
 const SEGMENT_ROWS: usize = 16;
+
+/// So many segments are loaded at once. Their entries take about 100 MB meanwhile.
+const SEGMENTS_AT_ONCE: usize = 256;
 
 /// How far the loading has got.
 #[derive(Default)]
@@ -99,6 +109,41 @@ impl Loader {
         step
     }
 
+    /// Loads the newest sealed segments that are wanted, on all threads. Says how many entries that has added, or `None`
+    /// if no such segment is left that can be read.
+    pub(super) fn load_many(&mut self, shared: &Shared<impl Disk>) -> Option<usize> {
+        let (threads, catalog) = (shared.options.open_threads, shared.catalog.read());
+        let wanted = self.wanted.iter().rev().flat_map(|heights| {
+            catalog.segments_between(Height(*heights.start()), Height(*heights.end())).rev()
+        });
+        let sealed = wanted.filter_map(|segment| match segment.stage {
+            Stage::Sealed { tables, .. } => Some((segment.summary, tables.ids)),
+            Stage::Unsealed(_) => None,
+        });
+        let segments = Vec::from_iter(sealed.take(SEGMENTS_AT_ONCE));
+        drop(catalog);
+
+        let mut index = shared.id_index.write();
+        let read = map_on(threads, segments.into_iter(), |(summary, table)| {
+            let entries = table.map(|root| lacking_entries(&shared.disk, &index, &summary, root));
+            Some((heights(&summary), entries.transpose().ok()?.unwrap_or_default()))
+        });
+        let (finished, entries): (RangeInclusiveSet<_>, Vec<_>) =
+            read.into_iter().flatten().unzip();
+        let added = map_on(threads, index.slices.iter_mut(), |slice| {
+            let (first, last) = (slice.prefix.first_entry(), slice.prefix.last_entry());
+            let own = entries.iter().map(|all| {
+                &all[all.partition_point(|it| *it < first)..all.partition_point(|it| *it <= last)]
+            });
+            finished.iter().for_each(|heights| slice.lacking.remove(heights.clone()));
+            let mut own = Vec::from_iter(own.flatten().copied());
+            own.sort_unstable();
+            if own.is_empty() { 0 } else { slice.pending.merge(&own) }
+        });
+        finished.iter().for_each(|heights| self.wanted.remove(heights.clone()));
+        (!finished.is_empty()).then(|| added.into_iter().sum())
+    }
+
     /// Takes note that the slices have the step's ids, and says whether the pass goes on. The next pass tries again
     /// what has failed.
     pub(super) fn finish(&mut self, shared: &Shared<impl Disk>, step: &Step) -> bool {
@@ -116,6 +161,32 @@ impl Loader {
         }
         has_more
     }
+}
+
+/// The entries of a sealed segment for the slices that lack any of its heights, sorted.
+fn lacking_entries(
+    disk: &impl Disk,
+    index: &IdIndex,
+    summary: &Summary,
+    root: Root,
+) -> io::Result<Vec<u64>> {
+    let lacks =
+        Vec::from_iter(index.slices.iter().map(|it| it.lacking.overlaps(&heights(summary))));
+    let (file, mut next) = (IndexFile::open(disk, summary.serial)?, Some(Posting::default()));
+    let (mut rows, mut entries) = (Vec::new(), Vec::new());
+    while let Some(from) = next {
+        next = read_ids(&file, Cursor::new(root), from, &mut rows)?;
+        for row in rows.drain(..).filter(is_id) {
+            let height = Height(summary.first.0 + u64::from(row.position()));
+            let entry = index.layout.entry(index.layout.key(row), height);
+            // The row of an offer's end mostly follows the offer's, and gives the same entry.
+            if entries.last() != Some(&entry) && lacks[index.position(entry)] {
+                entries.push(entry);
+            }
+        }
+    }
+    entries.sort_unstable();
+    Ok(entries)
 }
 
 /// Appends some leaves of a table to `rows`, and gives the row to go on from, if any ids are left.

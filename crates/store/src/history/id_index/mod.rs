@@ -148,6 +148,12 @@ impl IdIndex {
         (0..ids.len()).filter(|nth| has_gap || is_doubtful(nth)).collect()
     }
 
+    /// About how much of the disk its files take.
+    pub(super) fn stored_bytes(&self) -> u64 {
+        let files = self.slices.iter().filter_map(|it| it.file.as_ref());
+        files.map(|it| (it.pages() * PAGE_BYTES + it.memory_bytes()) as u64).sum()
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         let of_file = |slice: &Slice| slice.file.as_ref().map_or(0, |file| file.memory_bytes());
         self.slices.iter().map(|it| of_file(it) + it.pending.memory_bytes()).sum()

@@ -72,30 +72,31 @@ impl Pending {
             return false;
         }
         let end = at + self.slots[at..].iter().take_while(|it| **it != VACANT).count();
-        if end == self.slots.len() {
-            self.slots.reserve_exact(SPARE_SLOTS);
-            self.slots.resize(end + SPARE_SLOTS, VACANT);
-        }
+        self.make_room_at(end);
         self.slots.copy_within(at..end, at + 1);
         (self.slots[at], self.len) = (entry, self.len + 1);
         true
     }
 
+    #[inline]
+    fn make_room_at(&mut self, slot: usize) {
+        if slot == self.slots.len() {
+            self.slots.reserve_exact(SPARE_SLOTS);
+            self.slots.resize(slot + SPARE_SLOTS, VACANT);
+        }
+    }
+
     /// Makes the table anew, with room to grow and with these sorted entries too. Says how many of them are new.
     pub(super) fn merge(&mut self, sorted: &[u64]) -> usize {
+        assert!(sorted.is_sorted());
         let homes = (self.len + sorted.len() + 8) * 16 / LOAD_MIN;
         let mut new = Self { slots: vec![VACANT; homes + SPARE_SLOTS], homes, len: 0, ..*self };
         let (mut next, mut last) = (0, VACANT);
         let mut put = |entry: u64| {
             if entry != last && entry != VACANT {
                 let at = new.home(entry).max(next);
-                match new.slots.get_mut(at) {
-                    Some(slot) => *slot = entry,
-                    None => {
-                        new.slots.reserve_exact(SPARE_SLOTS);
-                        new.slots.push(entry);
-                    }
-                }
+                new.make_room_at(at);
+                new.slots[at] = entry;
                 (next, last, new.len) = (at + 1, entry, new.len + 1);
             }
         };

@@ -9,7 +9,7 @@ use std::{
 use kestrel_types::Height;
 
 use super::{
-    Head,
+    Head, Indexed,
     mentions::Posting,
     runs::Run,
     skip::SkipIndex,
@@ -66,10 +66,10 @@ fn candidates(catalog: &Catalog, level: u8, from: Height) -> Box<dyn Iterator<It
 ///
 /// One that lies partly under a parent is never chosen, or two tables could list the same run.
 pub(in crate::history) fn plan(catalog: &Catalog, level: u8, fanout: usize) -> Option<Vec<Child>> {
-    let (mut parents, mut covered) = (catalog.skips.from(level, Height(0)), Height(0));
+    let (mut parents, mut covered) = (catalog.skips.runs(level), Height(0));
     loop {
         let (next, start) = (parents.next(), covered.max(catalog.deleted_through).next());
-        let end = next.map_or(Height(u64::MAX), |parent| parent.first().previous());
+        let end = next.map_or(Height(u64::MAX), |run| Height(*run.start()).previous());
         let mut run = Vec::<Child>::new();
         for child in candidates(catalog, level, start).take_while(|child| child.last <= end) {
             if run.last().is_some_and(|last| last.last.next() != child.first) {
@@ -81,7 +81,7 @@ pub(in crate::history) fn plan(catalog: &Catalog, level: u8, fanout: usize) -> O
                 return Some(run);
             }
         }
-        covered = next?.last();
+        covered = Height(*next?.end());
     }
 }
 
@@ -147,7 +147,7 @@ impl<F: File> Merge<F> {
             ids: ids.sources.iter().any(|it| it.cursor.is_some()).then(|| ids.finish(&mut draft)),
         };
         let skip = SkipIndex { serial, level, bounds, last_origin, tables, salt };
-        let bytes = draft.publish(disk, &Head::Skip(skip.clone()).stored())?;
+        let bytes = draft.publish(disk, &Head::from(Indexed::Skip(skip.clone())))?;
         Ok((skip, bytes))
     }
 }

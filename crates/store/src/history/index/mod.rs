@@ -42,7 +42,7 @@ pub(super) const SLICE_ROWS: usize = 16 << 10;
 
 /// What an index file is.
 #[derive(Serialize, Deserialize)]
-enum Head {
+pub(super) enum Head {
     Segment(Summary, Tables),
     /// Such a file holds only the tables.
     Skip(SkipIndex),
@@ -51,37 +51,43 @@ enum Head {
     SkipWithIds(SkipIndex, Root),
 }
 
-impl Head {
-    /// The form in which it is written.
-    fn stored(self) -> Self {
-        match self {
-            Self::Segment(summary, tables @ Tables { ids: Some(ids), .. }) => {
-                Self::SegmentWithIds(summary, tables, ids)
-            }
-            Self::Skip(skip @ SkipIndex { tables: Tables { ids: Some(ids), .. }, .. }) => {
-                Self::SkipWithIds(skip, ids)
-            }
-            other => other,
-        }
-    }
-}
-
 /// An index file's head, once it has been read.
 pub(super) enum Indexed {
     Segment(Summary, Tables),
     Skip(SkipIndex),
 }
 
-pub(super) fn read_head(index: &IndexFile<impl File>) -> io::Result<Indexed> {
-    let with = |tables, ids| Tables { ids: Some(ids), ..tables };
-    Ok(match index.head()? {
-        Head::Segment(summary, tables) => Indexed::Segment(summary, tables),
-        Head::Skip(skip) => Indexed::Skip(skip),
-        Head::SegmentWithIds(summary, tables, ids) => Indexed::Segment(summary, with(tables, ids)),
-        Head::SkipWithIds(skip, ids) => {
-            Indexed::Skip(SkipIndex { tables: with(skip.tables, ids), ..skip })
+impl From<Indexed> for Head {
+    fn from(head: Indexed) -> Self {
+        match head {
+            Indexed::Segment(summary, tables) => match tables.ids {
+                Some(ids) => Self::SegmentWithIds(summary, tables, ids),
+                None => Self::Segment(summary, tables),
+            },
+            Indexed::Skip(skip) => match skip.tables.ids {
+                Some(ids) => Self::SkipWithIds(skip, ids),
+                None => Self::Skip(skip),
+            },
         }
-    })
+    }
+}
+
+impl From<Head> for Indexed {
+    fn from(head: Head) -> Self {
+        let with = |tables, ids| Tables { ids: Some(ids), ..tables };
+        match head {
+            Head::Segment(summary, tables) => Self::Segment(summary, tables),
+            Head::Skip(skip) => Self::Skip(skip),
+            Head::SegmentWithIds(summary, tables, ids) => Self::Segment(summary, with(tables, ids)),
+            Head::SkipWithIds(skip, ids) => {
+                Self::Skip(SkipIndex { tables: with(skip.tables, ids), ..skip })
+            }
+        }
+    }
+}
+
+pub(super) fn read_head(index: &IndexFile<impl File>) -> io::Result<Indexed> {
+    index.head::<Head>().map(Into::into)
 }
 
 /// The index of a segment that is not sealed yet.
@@ -237,6 +243,6 @@ impl<F: File> IndexWriter<F> {
             postings,
             ids: self.ids.map(|(_, table)| table.finish(&mut self.draft)),
         };
-        Ok((tables, self.draft.publish(disk, &Head::Segment(*summary, tables).stored())?))
+        Ok((tables, self.draft.publish(disk, &Head::from(Indexed::Segment(*summary, tables)))?))
     }
 }

@@ -17,6 +17,7 @@
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use kestrel_types::Height;
+use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 use super::table::Tables;
@@ -55,6 +56,10 @@ impl SkipIndex {
         self.bounds[self.bounds.len() - 1].previous()
     }
 
+    fn heights(&self) -> RangeInclusive<u64> {
+        self.first().0..=self.last().0
+    }
+
     pub(in crate::history) fn child(&self, nth: u32) -> Option<RangeInclusive<Height>> {
         let [first, next] = *self.bounds.get(nth as usize..)?.first_chunk()?;
         Some(first..=next.previous())
@@ -66,6 +71,8 @@ impl SkipIndex {
 pub(in crate::history) struct Skips {
     /// From level 1 up, each by height and with the size of its file. Within a level none overlap.
     levels: Vec<VecDeque<(Arc<SkipIndex>, u64)>>,
+    /// The heights that each level spans.
+    spanned: Vec<RangeInclusiveSet<u64>>,
     bytes: u64,
 }
 
@@ -77,6 +84,11 @@ impl Skips {
     /// The highest level that there has been.
     pub(in crate::history) fn top(&self) -> u8 {
         self.levels.len() as u8
+    }
+
+    /// Each with the size of its file.
+    pub(in crate::history) fn all(&self) -> impl Iterator<Item = (&SkipIndex, u64)> {
+        self.levels.iter().flatten().map(|(skip, bytes)| (&**skip, *bytes))
     }
 
     /// Those of one level that do not end before this height, lowest first.
@@ -91,6 +103,11 @@ impl Skips {
         })
     }
 
+    /// The runs of heights that one level spans, lowest first. They are few however long the history is.
+    pub(in crate::history) fn runs(&self, level: u8) -> impl Iterator<Item = &RangeInclusive<u64>> {
+        self.spanned.get(usize::from(level) - 1).into_iter().flat_map(RangeInclusiveSet::iter)
+    }
+
     /// Those that span this height, the widest first.
     pub(in crate::history) fn spanning(&self, height: Height) -> Vec<Arc<SkipIndex>> {
         let nearest = (1..=self.top()).rev().filter_map(|level| self.from(level, height).next());
@@ -100,10 +117,13 @@ impl Skips {
     /// Adds one, unless it overlaps another of its level. Says whether it did.
     pub(in crate::history) fn insert(&mut self, skip: SkipIndex, bytes: u64) -> bool {
         self.levels.resize_with(self.levels.len().max(skip.level.into()), VecDeque::new);
-        let level = &mut self.levels[usize::from(skip.level) - 1];
+        self.spanned.resize_with(self.levels.len(), RangeInclusiveSet::new);
+        let nth = usize::from(skip.level) - 1;
+        let level = &mut self.levels[nth];
         let position = level.partition_point(|(other, _)| other.last() < skip.first());
         let fits = level.get(position).is_none_or(|(next, _)| skip.last() < next.first());
         if fits {
+            self.spanned[nth].insert(skip.heights());
             level.insert(position, (Arc::new(skip), bytes));
             self.bytes += bytes;
         }
@@ -113,9 +133,10 @@ impl Skips {
     /// Removes those that end at or below this height, and names their files.
     pub(in crate::history) fn remove_through(&mut self, height: Height) -> Vec<Serial> {
         let mut removed = Vec::new();
-        for level in &mut self.levels {
+        for (level, spanned) in self.levels.iter_mut().zip(&mut self.spanned) {
             while let Some((skip, bytes)) = level.pop_front_if(|(skip, _)| skip.last() <= height) {
                 self.bytes -= bytes;
+                spanned.remove(skip.heights());
                 removed.push(skip.serial);
             }
         }
@@ -128,11 +149,12 @@ impl Skips {
         is_unwanted: impl Fn(&SkipIndex) -> bool,
     ) -> Vec<Serial> {
         let mut removed = Vec::new();
-        for level in &mut self.levels {
+        for (level, spanned) in self.levels.iter_mut().zip(&mut self.spanned) {
             level.retain(|(skip, bytes)| {
                 let is_removed = is_unwanted(skip);
                 if is_removed {
                     self.bytes -= bytes;
+                    spanned.remove(skip.heights());
                     removed.push(skip.serial);
                 }
                 !is_removed
@@ -162,11 +184,12 @@ mod tests {
             let (serial, bounds) = (Serial(nth), vec![Height(nth), Height(nth + 1)]);
             skips.insert(SkipIndex { serial, level: 1, bounds, last_origin, tables, salt }, 1);
         }
+        assert!(skips.runs(1).eq([&(1..=COUNT)]));
         let deadline = Instant::now() + Duration::from_secs(20);
         for nth in 1..=COUNT {
             assert_eq!(skips.remove_through(Height(nth)), [Serial(nth)]);
             assert!(Instant::now() < deadline, "only {nth} were removed");
         }
-        assert_eq!(skips.bytes(), 0);
+        assert_eq!((skips.bytes(), skips.runs(1).next()), (0, None));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Opening the history drops any block that two files hold, and retention deletes whole files. So all
 //! files are checked before either, and by reading only. Only a file with a bad sector is repaired first, since
-//! it cannot be checked as it is.
+//! it cannot be checked as it is. A [closed volume](super::super::volumes) is checked by its synopsis.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +19,7 @@ use crate::{
         index::{Indexed, read_head},
         manifest::Manifest,
         segment::{FileHead, Origin, Salt, Scan, Summary},
+        volumes::{Listing, distrust},
     },
     version::{left_out, unsupported},
 };
@@ -64,6 +65,14 @@ impl Survey {
         self.hashes.entry(height).or_default().push((hash, serial));
     }
 
+    fn note_span(&mut self, summary: &Summary) {
+        let Summary { serial, first, last, last_origin, .. } = *summary;
+        self.seen.push(Sighting { file: serial.blocks_file(), origin: last_origin, height: last });
+        self.note_hash(first.previous(), summary.parent, serial);
+        self.note_hash(last, summary.last_hash, serial);
+        self.spans.push((first, last, serial));
+    }
+
     /// The files that share a height with another.
     fn overlapping(&mut self) -> Vec<Serial> {
         self.spans.sort_unstable();
@@ -104,8 +113,16 @@ impl Lineage<'_> {
     /// Fails with the name of a file that holds any other block. It deletes no block.
     pub fn check(&self, disk: &impl Disk) -> io::Result<()> {
         let mut survey = Survey { salt: Manifest::salt(disk)?, ..Survey::default() };
+        let Listing { synopses, serials } = Listing::of(disk, survey.salt)?;
         let mut sealed = Vec::new();
-        for serial in Serial::all(disk)? {
+        for synopsis in synopses.values() {
+            synopsis.runs.iter().for_each(|run| survey.note_span(run));
+            sealed.extend(&synopsis.runs);
+            for &(serial, origin, height) in &synopsis.skip_ends {
+                survey.seen.push(Sighting { file: serial.index_file(), origin, height });
+            }
+        }
+        for serial in serials {
             match self.repairing(disk, serial, || sound_head(disk, serial))? {
                 Some(Indexed::Segment(summary, _)) => {
                     self.note_sealed(disk, &summary, &mut survey)?;
@@ -124,6 +141,11 @@ impl Lineage<'_> {
         let inherited = sealed.iter().filter(|it| !it.last_origin.is_of(self.cluster));
         let highest = inherited.max_by_key(|it| it.first).map(|it| it.serial);
         let overlapping = BTreeSet::from_iter(survey.overlapping());
+        // A block is dropped for being held twice only once both of its files have been opened.
+        let mut doubted = overlapping.iter().filter_map(|it| it.volume());
+        if let Some(volume) = doubted.find(|it| synopses.contains_key(it)) {
+            return distrust(disk, volume).and_then(|()| self.check(disk));
+        }
         for Summary { serial, last, salt, .. } in sealed {
             let is_foreign = survey.salt.is_some_and(|own| own != salt);
             let is_named = || survey.hashes[&last].iter().any(|it| it.1 != serial);
@@ -159,18 +181,14 @@ impl Lineage<'_> {
         summary: &Summary,
         survey: &mut Survey,
     ) -> io::Result<()> {
-        let Summary { serial, first, last, last_origin, .. } = *summary;
-        let file = serial.blocks_file();
+        let file = summary.serial.blocks_file();
         match FileHead::read(&file, &disk.open(&file)?) {
             Ok(head) => self.require_own(&file, head)?,
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
             // A bad sector here is repaired like any other, once the replica runs.
             Err(_) => {}
         }
-        survey.seen.push(Sighting { file, origin: last_origin, height: last });
-        survey.note_hash(first.previous(), summary.parent, serial);
-        survey.note_hash(last, summary.last_hash, serial);
-        survey.spans.push((first, last, serial));
+        survey.note_span(summary);
         Ok(())
     }
 

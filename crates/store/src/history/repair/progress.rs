@@ -91,9 +91,13 @@ pub(super) fn replace(disk: &impl Disk, name: &str, bytes: &[u8]) -> io::Result<
 
 /// Finishes or undoes a replacement that a crash has interrupted.
 pub(in crate::history) fn finish_replacing(disk: &impl Disk) -> io::Result<()> {
-    let names = disk.list()?;
+    let names = disk.list_loose()?;
     for (copy, name) in names.iter().filter_map(|it| Some((it, it.strip_prefix(READABLE)?))) {
-        if name.ends_with(".draft") || names.iter().any(|it| it == name) {
+        let is_there = || match disk.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            opened => opened.map(|_| true),
+        };
+        if name.ends_with(".draft") || is_there()? {
             disk.remove(copy)?;
         } else {
             disk.rename(copy, name)?;

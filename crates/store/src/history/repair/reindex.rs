@@ -43,22 +43,26 @@ impl<D: Disk> History<D> {
 
     /// The sealed segments above this height that have payment ids, and begin before rules 3.
     fn sealed_before_rules_3(&self, done: Height) -> Vec<Summary> {
-        let catalog = self.shared.catalog.read();
-        let with_ids = catalog.segments_from(done.next()).filter(|segment| {
-            matches!(segment.stage, Stage::Sealed { tables: Tables { ids: Some(_), .. }, .. })
-        });
-        let mut segments = Vec::from_iter(with_ids.map(|it| it.summary));
-        drop(catalog);
-        let (reader, mut count) = (self.reader(), 0);
-        for (nth, segment) in segments.iter().enumerate() {
+        let (reader, mut segments, mut count) = (self.reader(), Vec::<Summary>::new(), 0);
+        while let Some(segment) = self.next_with_ids(segments.last().map_or(done, |it| it.last)) {
+            segments.push(segment);
             match reader.visit().stored(segment.first) {
                 Ok(block) if block.header.rules >= RulesVersion::V3 => break,
-                Ok(_) => count = nth + 1,
+                Ok(_) => count = segments.len(),
                 // Rules only rise, so a later segment may tell. Otherwise the next start tries again.
                 Err(_) => {}
             }
         }
         segments.truncate(count);
         segments
+    }
+
+    /// The first sealed segment above this height that has payment ids.
+    fn next_with_ids(&self, after: Height) -> Option<Summary> {
+        let catalog = self.shared.catalog.read();
+        let found = catalog.segments_from(after.next()).find(|segment| {
+            matches!(segment.stage, Stage::Sealed { tables: Tables { ids: Some(_), .. }, .. })
+        });
+        found.map(|it| it.summary)
     }
 }

@@ -98,7 +98,7 @@ impl<D: Disk> History<D> {
     pub fn may_regain_through(&self, last: Height) -> bool {
         let gaps = self.reader().gaps().into_iter().filter(|gap| *gap.start() <= last);
         let gaps = Vec::from_iter(gaps.map(|gap| *gap.start()..=last.min(*gap.end())));
-        let names = self.shared.disk.list();
+        let names = self.shared.disk.list_loose();
         gaps.first().is_some_and(|gap| *gap.start() <= self.tails.unread_through)
             || names.map_or(true, |names| names.iter().any(|name| self.scrub.may_fill(name, &gaps)))
     }
@@ -185,7 +185,7 @@ impl<D: Disk> History<D> {
             return Ok(());
         }
         // Whatever cannot be read now is tried the next time.
-        let Ok(names) = disk.list() else { return Ok(()) };
+        let Ok(names) = disk.list_loose() else { return Ok(()) };
         self.scrub.spans.retain(|name, _| names.contains(name));
         for name in &names {
             if !self.scrub.may_fill(name, &gaps) {

@@ -26,7 +26,7 @@ pub(in crate::history) struct Tails {
 impl Tails {
     pub(in crate::history) fn open(disk: &impl Disk) -> io::Result<Self> {
         let mut tails = Self::default();
-        for name in disk.list()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
+        for name in disk.list_loose()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
             // A draft was interrupted, so no snapshot has replaced the log that it was made from.
             if name.ends_with(".draft") {
                 disk.remove(&name)?;

@@ -84,7 +84,7 @@ impl FileHead {
 }
 
 /// Who made a block. That of a file's highest block shows which timeline the whole file is of.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Origin {
     /// The start of the cluster's id. The head of an index has no room for all of it.
     cluster: [u8; 8],
@@ -145,6 +145,17 @@ impl Summary {
 
     pub(super) fn adjoins(&self, height: Height) -> bool {
         height == self.last.next() || height.next() == self.first
+    }
+
+    /// Whether the `next` segment begins with the child of its last block, and ends in the same term.
+    pub(super) fn is_continued_by(&self, next: &Self) -> bool {
+        (self.last.next(), self.last_hash, self.last_origin)
+            == (next.first, next.parent, next.last_origin)
+    }
+
+    /// The heights, times and hashes of both, with the files of the `next`.
+    pub(super) fn joined(&self, next: &Self) -> Self {
+        Self { first: self.first, first_time: self.first_time, parent: self.parent, ..*next }
     }
 
     /// Whether this is the file of blocks that it was made from. Another timeline's may be as long.
