@@ -134,6 +134,18 @@ tests:
         exp_samples:
           - { labels: '{instance="a"}', value: 1 }
 
+  - name: a has room for under three days, b for more, and c was short for half an hour
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_disk_days_left{instance="a"}', values: 2.9x90 }
+      - { series: 'kestrel_disk_days_left{instance="b"}', values: 3.1x90 }
+      - { series: 'kestrel_disk_days_left{instance="c"}', values: 9x60 1x29 }
+    promql_expr_test:
+      - eval_time: 90m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="KestrelFewDaysOfDisk", instance="a"}', value: 1 }
+
   - name: from 10m, a stranger and a member attack a, many addresses attack b, and c has everyday refusals
     interval: 15s
     input_series:

@@ -116,6 +116,13 @@ groups:
         annotations:
           summary: "The data disk of {{ $labels.instance }} is nearly full, or will be within a day."
 
+      - alert: KestrelFewDaysOfDisk
+        expr: kestrel_disk_days_left < 3
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} has room for less than three more days of history."
+
       - alert: KestrelLeaderFlapping
         expr: max by (job) (delta(kestrel_term[10m])) > 10
         for: 5m

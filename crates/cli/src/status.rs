@@ -12,7 +12,8 @@ use std::{
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
 use kestrel_server::{
-    Config, Diagnosis, Health, ObserverReport, Report, Reports, Versions, name_replicas,
+    Config, Diagnosis, DiskOutlook, Health, ObserverReport, Report, Reports, Versions,
+    name_replicas,
     usage::{Party, Rate, Summary},
 };
 use serde_json::json;
@@ -64,6 +65,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     // An archiver of release 0.3.0 leaves no mark.
     let is_archived = reports.values().flatten().filter_map(|it| it.is_archived).max();
     let is_archived = is_archived.map(|it| it || matches!(archiver, Some(Some(_))));
+    let disk_days_left =
+        reports.values().flatten().filter_map(|it| Some(it.disk_outlook?.days_left()));
     let status = json!({
         "cluster": cluster,
         "health": health,
@@ -71,6 +74,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "advice": advice,
         "replaceable": replaceable,
         "lost_blocks": lost_blocks,
+        "disk_days_left": disk_days_left.min_by(f64::total_cmp),
         "policy": policy,
         "ids_lack_since": ids_lack_since,
         "id_table_is_filling_up": id_table_is_filling_up,
@@ -96,6 +100,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         all if all == reports.ids().len() => "Any one disk may be replaced.".into(),
         _ => format!("One disk may be replaced, of {}.", name_replicas(&replaceable)),
     });
+    paragraphs.extend(DiskOutlook::describe_least(&reports));
     paragraphs.extend(ranking("Heaviest", &reports, |usage| &usage.heaviest));
     paragraphs.extend(ranking("Most refused", &reports, |usage| &usage.most_refused));
     paragraphs.extend(ids_lack_since.then(|| warn_of_bare_ids("`kestrel floor show` names them")));

@@ -41,6 +41,7 @@ fn report(id: u8) -> Report {
     };
     let (peer, at) = (ReplicaId(1), Timestamp(9));
     Report {
+        disk_outlook: None,
         source: None,
         id: ReplicaId(id),
         at,

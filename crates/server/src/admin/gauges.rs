@@ -19,7 +19,7 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use super::copies::{Copies, count};
 use super::has_certificate_ended;
 use crate::{
-    ObserverReport, Versions, members_without_since, peers::LinkState,
+    DiskOutlook, ObserverReport, Versions, members_without_since, peers::LinkState,
     runtime::dispatcher::Dispatcher,
 };
 
@@ -247,6 +247,13 @@ impl Gauges {
         let left = copy.seconds_left.map_or(if missing > 0.0 { -1.0 } else { 0.0 }, |it| it as f64);
         let help = "How long the missing blocks will take; -1 if none have come lately.";
         page.gauge("history_copy_seconds_left", help, left)?;
+        let now = self.dispatcher.status.borrow().date.ledger;
+        if let Some(outlook) = DiskOutlook::of(&self.history, now) {
+            let help = "What the last day has added to the history.";
+            page.gauge("history_growth_bytes_per_day", help, outlook.history_bytes_per_day as f64)?;
+            let help = "How long the data disk would last if no history were deleted.";
+            page.gauge("disk_days_left", help, outlook.days_left())?;
+        }
         if let Ok(disk) = rustix::fs::statvfs(&self.data_dir) {
             let bytes = |blocks: u64| blocks as f64 * disk.f_frsize as f64;
             page.gauge("disk_free_bytes", "Room on the data disk.", bytes(disk.f_bavail))?;

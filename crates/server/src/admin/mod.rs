@@ -275,6 +275,7 @@ impl Admin {
             id_table_is_filling_up: globals.is_some_and(|it| it.payment_ids.is_filling_up()),
             is_archived: *dispatcher.metrics.is_archived.lock(),
             room: status.storage.room,
+            disk_outlook: crate::DiskOutlook::of(self.gateway.history(), status.date.ledger),
             refuses_members: status.storage.refuses_members,
             history_copy: self.gateway.history().copy_progress(),
             waiting_for: status.waiting_for.clone(),

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, collections::VecDeque, ops::RangeInclusive};
 
 use kestrel_net::usage::{Late, Summary};
 use kestrel_replica::{Room, Standing, Status};
-use kestrel_store::history::CopyProgress;
+use kestrel_store::{HistoryReader, RealDisk, history::CopyProgress};
 use kestrel_types::{
     DateStatus, DiskState, Height, KeyId, MemberId, Policy, ReplicaId, ReplicaMap, RulesSet,
     RulesVersion, Term, Timestamp,
@@ -150,6 +150,9 @@ pub struct Report {
     /// The room on its disk.
     #[serde(default)]
     pub room: Room,
+    /// How long that room would last, unless its history is too short to tell.
+    #[serde(default)]
+    pub disk_outlook: Option<DiskOutlook>,
     /// Whether it refuses members' batches, because too few disks have room.
     #[serde(default)]
     pub refuses_members: bool,
@@ -190,6 +193,45 @@ impl Report {
         };
         let rate = bytes_per_second as f64 / 1e6;
         format!("{percent}% is here, and at {rate:.1} MB/s the rest takes about {left}")
+    }
+}
+
+/// How long a replica's disk would last if nothing more were deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskOutlook {
+    /// The room on it.
+    pub free_bytes: u64,
+    /// What the last day has added to the history. It is not zero.
+    pub history_bytes_per_day: u64,
+}
+
+impl DiskOutlook {
+    /// That of the disk which holds this history, at this date of the ledger's.
+    pub(crate) fn of(history: &HistoryReader<RealDisk>, now: Timestamp) -> Option<Self> {
+        let history_bytes_per_day = history.bytes_per_day(now).filter(|it| *it > 0)?;
+        Some(Self { free_bytes: history.free_bytes().ok()?, history_bytes_per_day })
+    }
+
+    /// The days until it is full.
+    pub fn days_left(&self) -> f64 {
+        self.free_bytes as f64 / self.history_bytes_per_day as f64
+    }
+
+    /// A sentence about the disk that would be full first.
+    pub fn describe_least(reports: &Reports) -> Option<String> {
+        let outlooks = reports.values().flatten().filter_map(|it| Some((it.id, it.disk_outlook?)));
+        let (id, least) = outlooks.min_by(|a, b| a.1.days_left().total_cmp(&b.1.days_left()))?;
+        let days = match least.days_left() {
+            days @ ..10.0 => format!("{days:.1} days"),
+            days @ ..1000.0 => format!("{days:.0} days"),
+            _ => "years".into(),
+        };
+        let [rate, free] =
+            [least.history_bytes_per_day, least.free_bytes].map(|it| it as f64 / 1e9);
+        Some(format!(
+            "If no history were deleted, the first disk to fill would last {days}: replica {id} has \
+             {free:.0} GB free, and adds {rate:.1} GB a day."
+        ))
     }
 }
 

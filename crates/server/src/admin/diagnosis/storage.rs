@@ -8,6 +8,8 @@ use crate::{
     admin::copies::{Copies, count},
 };
 
+/// As in `deploy/alerts.yml`.
+const DAYS_LEFT_MIN: f64 = 3.0;
 const MAKE_ROOM: &str = "Have `kestrel archive` raise the floor, or enlarge the disk. Without an archive, \
                          take a backup and run `kestrel floor raise --kept-in`. If the disk has bytes free, \
                          it lacks inodes: see `df -i`.";
@@ -34,7 +36,7 @@ impl Diagnosis {
     pub(super) fn note_room(&mut self, cluster: &Cluster<'_>) {
         let short = cluster.those(|report| report.room != Room::Ample);
         if short.is_empty() {
-            return;
+            return self.note_days_left(cluster);
         }
         self.advice
             .push(format!("The disk is nearly full at {}. {MAKE_ROOM}", name_replicas(&short)));
@@ -45,6 +47,20 @@ impl Diagnosis {
         } else if self.health == Health::Healthy {
             self.health = Health::Degraded;
         }
+    }
+
+    /// The health stays as it is, since retention may keep such a disk from ever filling.
+    fn note_days_left(&mut self, cluster: &Cluster<'_>) {
+        let is_short =
+            |it: &Report| it.disk_outlook.is_some_and(|it| it.days_left() < DAYS_LEFT_MIN);
+        let short = cluster.those(is_short);
+        self.advice.extend((!short.is_empty()).then(|| {
+            format!(
+                "The disk has room for less than {DAYS_LEFT_MIN} days of history at {}, so it would not \
+                 outlast a weekend without the archiver. Enlarge it, or retain less.",
+                name_replicas(&short)
+            )
+        }));
     }
 }
 

@@ -56,6 +56,7 @@ fn cluster(sketch: &str) -> Reports {
             usage: Default::default(),
             history_missing_blocks: 0,
             history_copy: Default::default(),
+            disk_outlook: None,
             closing_height: None,
             outgrown_voters: Vec::new(),
             unannounced_growths: Vec::new(),
@@ -319,4 +320,25 @@ fn a_followers_doubt_about_the_date_is_named() {
     }
     let Diagnosis { health, advice, .. } = Diagnosis::of(&reports, &[]);
     assert!(health == Health::Degraded && advice.concat().contains("Replica 2 refuses payments"));
+}
+
+#[test]
+fn a_disk_with_few_days_left_is_named_and_the_cluster_stays_healthy() {
+    let mut reports = cluster("LFF");
+    assert_eq!(crate::DiskOutlook::describe_least(&reports), None);
+    for (report, free_gb) in reports.values_mut().flatten().zip([4000, 500, 601]) {
+        let (free_bytes, history_bytes_per_day) = (free_gb * 1_000_000_000, 200_000_000_000);
+        report.disk_outlook = Some(crate::DiskOutlook { free_bytes, history_bytes_per_day });
+    }
+    let Diagnosis { health, advice, .. } = Diagnosis::of(&reports, &[]);
+    assert_eq!(health, Health::Healthy);
+    assert!(
+        matches!(&advice[..], [one] if one.contains("3 days of history at replica 1,")),
+        "{advice:?}"
+    );
+    let least = crate::DiskOutlook::describe_least(&reports).unwrap();
+    assert!(
+        least.ends_with("2.5 days: replica 1 has 500 GB free, and adds 200.0 GB a day."),
+        "{least}"
+    );
 }
