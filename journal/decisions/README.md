@@ -93,6 +93,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |
 | [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Replaying the log at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |
+| [Restarts that do not slow with age](restarts-at-any-age.md) | Segments lie in volumes of a thousand, and a start reads one file of heads for each. The index of ids loads on all cores. A replica with 6.5 billion ids serves 3 to 4 s after a kill. |
 | [Returns, stated currencies and identified funding](returns.md) | A return is a signed transfer that names its payment. The gateway attaches that payment's amount and date from its history, and the ledger keeps a row only for payments that were returned, for 90 days. |
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
 | [The roster, and changing the voters](roster.md) | The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 113 to 203 ms, also with three of seven dead. |
@@ -114,6 +115,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [What a proof says, and what it gives away](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
 | [No part of an answer passes for the whole](whole-answers.md) | `statement.csv` streams the whole period. Later pages of all balances are rewound to the first page's height from the history. A statement of a period that has not ended is `interim`. `kestrel hold confirm` finds its hold's reference in the feed. |
 | [Gather, decide and scatter](working-set.md) | The ledger keeps its streaming executor. A working set that several threads fill and write back gives the same results, but did not shorten the serial step enough to pay for its joins. Snapshots are now encoded on several threads. |
+| [The bytes that a replica writes](written-bytes.md) | Under a heavy load a snapshot now waits for about as many requests as the state has rows. Each block is still written twice, and a signed operation still takes 118 bytes of history against a target of 100. |
 
 ## Partly replaced
 

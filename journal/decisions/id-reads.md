@@ -36,6 +36,19 @@ A run lives on the burst, and the benchmark had just spent that on writing the i
 
 The prober is a worker of its own, since the resolver must be free to wait for a long search. It passes on only a hit, a failed read, or a page that is a second late.
 
+## What it comes to
+
+`five-days`, on another such machine with steal of 0.1%, between runs of a new ledger. The build also had later work on the members' threads and on execution, so the comparison is with that new ledger, and not with the rows above.
+
+| | p99, ms | Cores | MiB |
+|---|---|---|---|
+| A new ledger | 30.1, 30.1 | 2.8 | 1,022 |
+| 6.5 billion ids | 34.2, 35.3, 34.5 | 3.5 to 3.6 | 4,252 to 4,260 |
+| Target | 30 | | 4,096 |
+
+Age now costs about 4 ms, and the rest is the send interval. The prober still runs two thirds of the time, or 21 µs a read against the roofline's 3.4, since a round has only a dozen reads.
+`aged` still fails on that disk: see [the bytes that a replica writes](written-bytes.md).
+
 ## Wrong guesses
 
 - The resolver was the first suspect for both cases, and decoding each batch the second. Neither had a part in `aged`.

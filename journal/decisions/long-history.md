@@ -1,6 +1,6 @@
 # A long history: skip indexes, and backups as increments
 
-**Status:** current.
+**Status:** current. A start [no longer opens every file](restarts-at-any-age.md).
 
 **Summary:** A tree of skip indexes over the segments, named by height. A backup is an increment by starting where the last one ended.
 
