@@ -16,7 +16,7 @@ use crate::{
     Identified, Operation, RulesVersion,
     merkle::{Domain, Node},
     payment_id::decode_detailed,
-    signed::tagged,
+    signed::{hashed, write_salted},
 };
 
 /// The most bytes of details in one payment.
@@ -121,8 +121,15 @@ impl PartialEq for Detailed {
 impl Eq for Detailed {}
 
 impl Detailed {
-    fn hash(&self) -> &Node {
+    pub(crate) fn hash(&self) -> &Node {
         self.hash.get_or_init(|| Sha256::digest(&*self.details).into())
+    }
+
+    /// Works out the [`hash`](Self::hash) of each, which is faster than one by one.
+    pub(crate) fn hash_all<'a>(all: impl Iterator<Item = &'a Self> + Clone) {
+        let hashes =
+            kestrel_ed25519::sha256_each(&Vec::from_iter(all.clone().map(|it| &*it.details)));
+        all.zip(hashes).for_each(|(detailed, hash)| _ = detailed.hash.set(hash));
     }
 
     /// What takes the place of the request's seal in its leaf.
@@ -130,9 +137,21 @@ impl Detailed {
         SEAL.hash([*seal, *self.hash()].as_flattened())
     }
 
+    /// Replaces each of these seals with what [`salted_by_seal`](Self::salted_by_seal) gives.
+    pub(crate) fn salt_seals<'a>(all: impl Iterator<Item = (&'a Self, &'a mut Node)>) {
+        let (inputs, seals): (Vec<_>, Vec<_>) =
+            all.map(|(it, seal)| ([*seal, *it.hash()], seal)).unzip();
+        let mut salted = vec![Node::default(); seals.len()];
+        SEAL.hash_each(
+            inputs.iter().filter_map(|it| it.as_flattened().first_chunk::<64>()),
+            &mut salted,
+        );
+        seals.into_iter().zip(salted).for_each(|(seal, salted)| *seal = salted);
+    }
+
     /// What takes the place of the request's stamp in the signed tree.
     pub(crate) fn salted_by_stamp(&self, stamp: &Node) -> Node {
-        tagged(6).chain_update(stamp).chain_update(self.hash()).finalize().into()
+        hashed(|to| write_salted(to, stamp, self.hash()))
     }
 }
 
