@@ -115,6 +115,31 @@ fn refused(refusal: Refusal) -> Effect {
 }
 
 #[test]
+fn a_repeated_answer_does_not_end_the_offer_that_has_moved_into_its_slot() {
+    // One has the same id and payee, and the other the same payer and payee.
+    let namesake =
+        Operation::offer(id(1), Transfer::new(AccountId(3), AccountId(2), Amount(7)), 10);
+    for other in [(3, namesake), (1, offer(2, 7, 10))] {
+        let mut banks = Banks::new();
+        banks.run(0, [(1, offer(1, 30, 10)), other]);
+        let executed = banks.run(0, [(2, accept(1)), (2, accept(1))]);
+        assert_eq!(executed.effects, [SETTLED, Effect::Duplicate]);
+        assert_eq!(banks.account(2), (30, 0));
+    }
+}
+
+#[test]
+fn the_few_that_are_left_of_a_blocks_offers_expire() {
+    let mut banks = Banks::new();
+    banks.run(0, (1..=600).map(|nth| (1, offer(nth, 1, 10))));
+    // Their list is closed up twice, with answers and moves after each time.
+    let answered = (1..=600).map(|nth| nth * 7 % 601).filter(|nth| *nth != 300);
+    banks.run(0, answered.map(|nth| (2, accept(nth))).chain([(1, offer(601, 1, 20))]));
+    assert_eq!(ends(&banks.run(10, [])), [(id(300), Expired)]);
+    assert_eq!(ends(&banks.run(10, [])), [(id(601), Expired)]);
+}
+
+#[test]
 fn only_the_payees_first_answer_ends_an_offer() {
     let (mut banks, reason) = (Banks::new(), "AC04".parse().unwrap());
     let reject = |nth| Operation::Reject { payer: MemberId(1), id: id(nth), reason };
