@@ -1,6 +1,6 @@
 # Execution and its roofline
 
-**Status:** current.
+**Status:** partly replaced by [executing the national load](lean-execution.md), which changed the prefetching and brought a direct decoder back.
 
 **Summary:** With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly.
 

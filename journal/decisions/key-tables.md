@@ -1,6 +1,6 @@
 # Verifying from a table for each key
 
-**Status:** current.
+**Status:** partly replaced by [executing the national load](lean-execution.md), which changed the tables' shape and their costs.
 
 **Summary:** Each signature is checked by itself from a comb table of its key, eight at a time with AVX-512 IFMA. The library decides whatever the tables do not accept.
 

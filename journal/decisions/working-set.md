@@ -48,7 +48,7 @@ Six cores of an EPYC, which other work kept full, and 20 or 30 million accounts.
 
 In the run that gave 1,000 against 599, the working set took 913 on one thread, so four threads were slower than one.
 
-No run on idle cores was possible, so it is not known whether it wins there.
+It later [lost on cores of its own too](lean-execution.md#the-working-set-on-cores-of-its-own), among 100 million accounts.
 
 ## Wrong guesses
 
