@@ -108,6 +108,7 @@ impl Connection {
         Ok(Session {
             client,
             json,
+            prefers_observers: self.prefer_observers,
             revocations,
             identified: RefCell::new(vec![own]),
             stop: OnceCell::new(),
@@ -193,6 +194,7 @@ pub(crate) fn parse_key<K: From<MemberKey>>(
 pub(crate) struct Session {
     pub(crate) client: Client,
     pub(super) json: bool,
+    pub(super) prefers_observers: bool,
     revocations: Revocations,
     /// Its own key, which can ask nothing once it is revoked, and then the others that it is about to revoke.
     identified: RefCell<Vec<ExactKey>>,
