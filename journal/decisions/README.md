@@ -40,7 +40,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Holds in elapsed time, and a date that follows a majority](elapsed-time.md) | Holds age by a lower bound on elapsed time that uses no wall clock. The date follows clocks on which a majority agrees, and jumps by over a day only once the operator confirms it. |
 | [The end of rules 2](end-of-rules-2.md) | A block of rules 2 that shows every voter on 0.4.0 or later starts rules 3, with no request. Code that served only programs of 0.1.0 and 0.2.0 is deleted, and their indexes are made again once. |
 | [Events that no request caused](events.md) | Execution lists a block's events. Each ending has a leaf, and a feed shows events in a list of their own. |
-| [Execution and its roofline](execution-roofline.md) | With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly. |
 | [The export](export.md) | `kestrel export` decodes stored blocks on the reader's machine, and its cursor is a height with part of that header's hash. So it needs no new call, and no knowledge of timelines. |
 | [Serving 900 feeds and 20,000 reads a second](feeds.md) | Readers pull pages by cursor, on one coarse tick. |
 | [How links, clients and proofs follow a change of the voters](following-handovers.md) | A handover is a public proof that needs no decoding of the state. Links, clients, backups and archives each verify the chain of handovers from the founding keys, so no settings file and no profile has to change when the voters do. |
@@ -55,13 +54,13 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Snapshots that cost by what changed](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |
 | [Keeping signed blocks when a snapshot replaces the log](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
-| [Verifying from a table for each key](key-tables.md) | Each signature is checked by itself from a comb table of its key, eight at a time with AVX-512 IFMA. The library decides whatever the tables do not accept. |
 | [A state digest without trees](keyed-sums.md) | Every header holds a keyed XOR of all rows, a background sweep seals the state, and a later header certifies the seal. A balance is proven only when a query in the log asks for it. |
 | [A loop on each lane in place of a task for each stream](lane-loop.md) | A lane serves its open `Submit` streams and feeds of events in groups, in one task. Events are pushed to their readers once, and leave with the next response. |
 | [Four scenarios that failed on links and copies](late-copies.md) | A lasting jam disproves a configured rate, a copy's wait starts when its batch reaches the leader, a gateway queues at most 100 ms of copies, and near links open the far links' windows. |
 | [Folders and names](layout.md) | The server and the history are folders that import only downwards, and code uses the field's own words. Names that users see stay. |
 | [Why we kept a leader](leaderless.md) | A leader, with votes sent to all. Having none would gain 9 ms at one site, and stall on the loss of any replica. |
 | [A benchmark that can show the targets](lean-benchmark.md) | Most members run the client's protocol straight on their sockets, all answers go to one audit that forgets what it has judged, and `--one-site` presigns the other sites' batches. The generator misses its target of 4 cores. |
+| [Executing the national load](lean-execution.md) | The streaming executor stays. Each of its largest costs was cut in turn with no change of any result, and most of the gain came from signatures and their hashes, not from the rules. |
 | [Leaving a starved gateway, and finding the best with few handshakes](leaving-and-finding-gateways.md) | A starved gateway says so and its peers report it, unless they lag too. An idle client dials one replica and rules most others out by their round trips. A crowd that loses a replica makes only the handshakes that are due. |
 | [Links between replicas, and the operator's way in](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
 | [Our own log, plainly appended to](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
@@ -129,12 +128,14 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A client protocol that a bank can implement](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. It was partly replaced by [a required core](contract.md), which makes most of the rules optional. |
 | [Copying history from several peers](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. It was partly replaced by [one-floor](one-floor.md). |
 | [A crowd under overload](crowds.md) | The send interval follows the queue up to 500 ms, a crowded gateway announces longer pauses between keep-alives, and near gateways spend their spare time on fewer signatures. It was partly replaced by [one send interval](send-interval.md), which has another backoff. |
+| [Execution and its roofline](execution-roofline.md) | With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly. It was partly replaced by [executing the national load](lean-execution.md), which changed the prefetching and brought a direct decoder back. |
 | [Which executor](executors.md) | One thread applies the rules in order while others decode and hash. It beat optimistic and scheduled execution. It was partly replaced by [the streaming executor](streaming-executor.md). One thread still applies the rules in order. |
 | [Payment files](files.md) | `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine. It was partly replaced by [claims](claims-of-files.md), [names](names-of-files.md) and [totals](totals-of-files.md) of files. |
 | [One flow controller](flow-control.md) | Reported capacity times a gain that follows delay; a fair queue; credit. It was partly replaced by [the streaming executor](streaming-executor.md), whose controller has a plain window, and by [the admission layer](admission.md). |
 | [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. It was partly replaced by [one-floor](one-floor.md). |
 | [Reading a genesis file](genesis-files.md) | `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total. It was partly replaced by [totals of files](totals-of-files.md). |
 | [The history: segments with unsorted hash postings](history.md) | Segments with unsorted hash postings, at a fiftieth of the CPU of a B-tree or an LSM tree. Gaps are filled downwards. It was partly replaced by [skip indexes](long-history.md), for which the postings are sorted, and by [copying from several peers](copying-history.md). |
+| [Verifying from a table for each key](key-tables.md) | Each signature is checked by itself from a comb table of its key, eight at a time with AVX-512 IFMA. The library decides whatever the tables do not accept. It was partly replaced by [executing the national load](lean-execution.md), which changed the tables' shape and their costs. |
 | [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. It was partly replaced by [parity](parity.md). |
 | [Payment ids](payment-ids.md) | The ledger remembers a minute of ids in a queue, and a gateway searches Bloom filters and an index for the older ones. Execution checks that the two cover every height. It was partly replaced by [a million offers](a-million-offers.md), which changed what a spent budget does. |
 | [One meaning, two transports](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. It was partly replaced by [budgets](budgets.md), which took the place of its limits on connections and calls. |
