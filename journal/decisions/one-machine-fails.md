@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run.
+**Summary:** Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run. With seven replicas on one machine, a rebuild at the daily peak still misses its target by seconds.
 
 At the everyday peak nobody may wait over 600 ms, whichever one machine fails. Unless stated, figures are the longest wait in the timed simulation (`cargo test --workspace --test scenarios one_failure -- --nocapture`),
 with 120,000 operations a second of about 210 bytes, on links of 1 Gbit/s. Real processes ran on a busy machine, with their data on a tmpfs, and every answer was right.
@@ -73,7 +73,28 @@ Four things in the code could not work, or cost a minute:
 - **The brake,** as above.
 - **One thread checked the snapshot's chunks,** at 60 MB/s.
 
-The estimate leaves out a seal that the replica must sweep while it catches up, and assumes an execution rate that no catch-up has shown yet. On the busy machine one ran at 400,000 signed operations a second, with no thread over half busy.
+The estimate leaves out a seal that the replica must sweep while it catches up, and assumes an execution rate that no catch-up has shown yet. On a quiet machine without AVX-512 IFMA, one of three replicas did about 1.1 million signed operations a second, its start and its return to Raft included. At that rate a national catch-up would take over ten minutes.
+We guessed that the 1 MiB which it may have in execution was the limit. [With 4 MiB](../../experiments/wider-catch-up.patch) it served after 3.23, 3.48 and 3.53 s, against 3.56, 3.69 and 4.89 (8% steal). That twentieth is not worth four times the memory.
+
+## The daily peak on real processes
+
+These are the scorecard's cases at `0e1df424`, on a quiet 32-core machine without IFMA, with data on its disk. Half of the runs had that patch, which none of these cases but `rebuild` could reach, and `rebuild` ran without it.
+Steal was at most 4%, and no answer was wrong or missing. Times are in ms.
+
+| Case | Longest stall (target) | Longest wait (target) | Longest wait of a feed | Worst site's p99 (target) | A follower's cores |
+|---|---|---|---|---|--:|
+| `killed` | 261, 274, 281 (230) | 439, 460, 496 (350) | 396, 427, 450 | | 2.7 |
+| `silent` | 292, 322, 322 (280) | 456, 522, 525 (420) | 457, 481, **633** | | 2.7 |
+| `three-down` | | 262, 264 | 291, 292 | 253, 254 (210) | 3.8 |
+| `loss` | | 376, 388 | 428, 487 | 296, 329 (140) | 2.8 |
+| `rebuild` | 221 | **8,842** (400) | **8,925** | 8,460 (160) | 2.7 |
+
+**Every case misses the scorecard's target, and two exceed 600 ms.** A killed leader's stall has a floor of 202 ms. With ample cores the simulation's longest wait is 290 ms, so about 170 of the real one is work or waiting for a core. We did not trace that further, nor `three-down` and `loss`.
+
+**What stands in the way of `rebuild`** is the leader's executor, when seven replicas share 32 cores. Two more runs, on a tmpfs and a machine with no idle core, had waits of 4.3 and 4.0 s, so the disk alone does not explain it. In one we sampled the leader twice a second.
+The load is 255,000 of its units a second, since details count as transfers. Its own executor allowed 230,000 to 380,000 before the fault, and set the rate in 11 of the 14 samples in which the queue then stood. The other three were the brake, at its new floor or above.
+So a rebuild's extra work on the same cores takes the cluster below its load, and the queue falls on the largest members. At 50,000 operations a second on links of 400 Mbit/s, the others waited at most 208 ms, before these changes too.
+Replicas with cores of their own should not show this, but that has not been run. Nor has a build with the leader's deeper pipeline.
 
 ## One member fails
 
