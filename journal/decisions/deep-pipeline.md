@@ -34,7 +34,7 @@ The extra depth also needs the capacity to exceed the mean rate, so an executor 
 ## A brief queue
 
 The fair queue puts all of a queue's wait on the largest members. Member 1 sends a tenth of the national load and half of its site's, so a queue of 40 ms cost it 250. While a broad load's whole queue is under 30 ms, batches now leave in the order in which they came.
-That was not timed by itself.
+That was not timed by itself. The first form stamped such a batch with the virtual time, so it passed those that had been queued fairly, without bound. A reading of the code found that.
 
 ## Not built
 

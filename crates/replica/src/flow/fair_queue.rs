@@ -46,10 +46,11 @@ impl<T> FairQueue<T> {
         self.arrivals += 1;
     }
 
-    /// Adds an item behind all others that were added so, at no cost to its member.
+    /// Adds an item behind all others, at no cost to its member.
     pub(crate) fn push_back(&mut self, member: MemberId, transfers: u64, item: T) {
+        let last = self.items.last_key_value().map_or(0, |((stamp, _), _)| *stamp);
         let stamp = self.newest.entry(member).or_default();
-        *stamp = self.virtual_time.max(*stamp);
+        *stamp = self.virtual_time.max(last).max(*stamp);
         self.items.insert((*stamp, self.arrivals), (item, transfers));
         self.arrivals += 1;
     }
@@ -109,7 +110,7 @@ mod tests {
     }
 
     #[test]
-    fn items_that_are_pushed_back_keep_their_order_and_a_light_member_still_passes_them() {
+    fn items_that_are_pushed_back_pass_no_other_and_a_light_member_still_passes_them() {
         let mut queue = FairQueue::default();
         push(&mut queue, 1, 1, 1000, 3);
         serve(&mut queue, 2000);
@@ -118,7 +119,7 @@ mod tests {
         }
         push(&mut queue, 4, 1, 10, 1);
         let order = Vec::from_iter(std::iter::from_fn(|| queue.pop()));
-        assert_eq!(order, [(4, 10), (2, 1000), (3, 1), (2, 1000), (1, 1000), (1, 1)]);
+        assert_eq!(order, [(4, 10), (1, 1000), (1, 1), (2, 1000), (3, 1), (2, 1000)]);
     }
 
     #[test]
