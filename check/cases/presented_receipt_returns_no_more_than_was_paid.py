@@ -1,4 +1,4 @@
-# Verdict: holds (returns)
+# Verdict: holds (files)
 """The floor passes every kind of payment, and of request that paid nothing. Members then present all their receipts.
 
 Promised: the returns of a payment from before and after that stop together at what was paid, at whichever voter. No
