@@ -39,6 +39,10 @@ def by_id(**operation):
     return {"payment_id": str(uuid.uuid4())} | operation
 
 
+def recall(payment):
+    return by_id(notify={"to": "2", "payer": "1", "payment_id": payment["payment_id"], "kind": "recall"})
+
+
 old = [by_id(transfer=transfer(101, 201, 1)), {"seq": "1", "transfer": transfer(101, 201, 2)}]
 new = by_id(offer={"transfer": transfer(101, 201, 4), "lifetime_ms": 3_600_000}) | DETAILS
 first = submit(*old)["answers"]
@@ -50,6 +54,8 @@ for i in site.all:
     assert site.ready(i), site.log(i)[-2000:]
     problem = submit(new, at=i)
     assert problem["code"] == "invalid" and "details need rules 4" in problem["detail"], problem
+    problem = submit(recall(old[0]), at=i)
+    assert problem["code"] == "invalid" and "need rules 4" in problem["detail"], problem
 site.program = KESTREL
 wait_for(lambda: site.cli("rules", "activate", 4)[0] == 0, "rules 4 are in force")
 
@@ -57,13 +63,16 @@ for i in site.all:
     assert submit(*(it | DETAILS for it in old), at=i)["answers"] == first
 (made,) = submit(new)["answers"]
 assert made["verdict"] == "settled", made
+assert [it["verdict"] for it in submit(recall(old[0]), recall(new))["answers"]] == ["settled"] * 2
 
 receipt = site.home / "receipt.json"
 for member in 0, 1, 2:
     receipt.write_text(site.run("receipt", "{height}:{index}".format(**made), member=member, program=PREVIOUS))
     assert json.loads(site.run("verify", receipt, "--json", program=PREVIOUS))["valid"]
     assert new["payment_id"] in site.run("payment", new["payment_id"], member=member, program=PREVIOUS)
-assert new["payment_id"] in site.run("feed", member=2, program=PREVIOUS)
+for member in 1, 2:
+    assert new["payment_id"] in site.run("feed", member=member, program=PREVIOUS)
+    assert "recall" in site.run("feed", member=member)
 
 source = subprocess.check_output(["git", "archive", "e79a9a1c:clients/python/src"])
 subprocess.run(["tar", "-xC", site.home], input=source, check=True)

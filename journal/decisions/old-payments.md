@@ -45,10 +45,19 @@ The evidence is the amount and the date that the history would have given, so ex
 A member can hide a leg of its own link from the receipt, which only lowers its own bound: receipts are remembered for the member that presented them.
 The receipt must be of the voter's timeline. It is remembered only if it lies below the floor, which never falls while the process lives.
 
-## Not measured, and what stands in the way
+## Measured, and what stands in the way
 
-Nothing here was timed, and it has run only on a few thousand blocks, in directories and in SeaweedFS. By arithmetic:
+`docs/figures/old-payments` ran once, on 16 cores of a busy machine with 15% steal and a build without LTO. The archive was a directory in the page cache, with a million payments in 1,433 blocks and 369 MB.
 
-- An outline of 90 days at 15,000 operations a second holds about 3.6 TB of indexes, at the 40 GB a day that an aged replica wrote, and 0.5 TB of headers at 170 blocks a second. Making it reads the whole period once.
+| | |
+|---|--:|
+| From an empty observer's start until it answers below the floor, its own catch-up included | 6.7 s |
+| A lookup by reference, at the median of 100, from Python | 5.1 ms |
+| A receipt, with the client's check | 13 ms |
+
+So it indexes at least 150,000 payments a second, ten times the average load. But those blocks fill less than one segment, so the indexes were still in memory, and the run says nothing of their size on disk or of an old outline's reads.
+Tests have run it on a few thousand blocks, in directories and in SeaweedFS. The rest is arithmetic:
+
+- An outline of 90 days at 15,000 operations a second holds about 3.6 TB of indexes, at the 40 GB a day that an aged replica wrote, and 0.5 TB of headers at 170 blocks a second. Making it reads the whole period once, which takes up to nine days at the rate above. So an observer should have it from the start.
 - A statement fetches its blocks one after another. At 50 ms a request, a page of 100 entries in as many blocks takes 5 s, and holds one of the observer's threads for reading. Fetching them together is the next step.
 - A search without `payer` reads one false block for each 268 million ids, which is 435 over 90 days. Name the payer.

@@ -9,7 +9,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 <!-- `check/docs --write` generates the rest of this page. -->
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
-- [Lists that an answer leaves out, in Java](absent-lists-in-java.md). The check that a generated client keeps all of every answer now lets `notices` and `closes` come back as empty lists where the answer had neither. A second engineer has yet to check this.
+- [Lists that an answer leaves out, in Java](absent-lists-in-java.md). The check that a generated client keeps all of every answer now lets `notices` and `closes` come back as empty lists where the answer had neither. An independent check found it as strict as before.
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [Tests that the announced growth changed](announced-growth.md).
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).

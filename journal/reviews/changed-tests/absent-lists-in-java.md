@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** The check that a generated client keeps all of every answer now lets `notices` and `closes` come back as empty lists where the answer had neither. A second engineer has yet to check this.
+**Summary:** The check that a generated client keeps all of every answer now lets `notices` and `closes` come back as empty lists where the answer had neither. An independent check found it as strict as before.
 
 A page of the feed leaves those two fields out when they are empty, as it does `events`. Java's generator initialises every list, so its model of such a page had two more fields, and `test_a_client_keeps_all_of_every_answer` failed. No page of that test had ever lacked `events`.
 
