@@ -12,13 +12,14 @@ use kestrel_types::{
 
 use super::Rules;
 use crate::{
-    id_table::{IdKey, IdQueue, PAYING_OPERATOR, rows_max},
-    storage::{BURST, Slot},
+    id_index::IdKey,
+    id_table::{IdQueue, PAYING_OPERATOR, rows_max},
+    storage::Slot,
 };
 
 impl Rules<'_> {
     /// Says why the request `at` this position cannot use its id now, if it cannot.
-    #[inline]
+    #[inline(always)]
     pub(super) fn check_id(
         &self,
         batch: &Batch,
@@ -27,7 +28,7 @@ impl Rules<'_> {
     ) -> Result<(), Effect> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
-        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
+        let key = (self.sender(batch.client.member), payment.id);
         // An open offer may have outlived both the table and the retained history.
         let is_taken = if batch.client.member == MemberId::OPERATOR
             && self.version >= RulesVersion::V3
@@ -65,7 +66,7 @@ impl Rules<'_> {
         self.check_id(batch, at, barred)?;
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
-        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
+        let key = (self.sender(batch.client.member), payment.id);
         if let Some(name) = operation.earlier_payment() {
             self.original = self.weigh_evidence(name, batch.annex.evidence(at))?;
         }
@@ -82,7 +83,7 @@ impl Rules<'_> {
 
     /// Where the table keeps the id of a request that issues no money. The operator's are kept apart, or one key
     /// could take the id of a funding that approvers have yet to sign.
-    #[inline]
+    #[inline(always)]
     pub(super) fn key_of_payment(&self, key @ (payer, id): IdKey) -> IdKey {
         let is_apart =
             self.state.members[payer].id == MemberId::OPERATOR && self.version >= RulesVersion::V3;
@@ -90,13 +91,13 @@ impl Rules<'_> {
     }
 
     /// Whether the table has this id, for a request of any kind.
-    #[inline]
+    #[inline(always)]
     pub(super) fn remembers_id(&self, key: IdKey) -> bool {
         let (table, other) = (&self.state.payment_ids, self.key_of_payment(key));
         table.holds(key) || other.0 != key.0 && table.holds(other)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn remember_id(&mut self, key: IdKey) {
         let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
         IdQueue { table, window, rows_max: rows_max(self.version), rules: self.version }.remember(
@@ -117,22 +118,5 @@ impl Rules<'_> {
         let (created, now) = (u64::from(payment.created_s) * 1_000_000, self.now.0);
         (now.saturating_sub(age)..=now.saturating_add(lead)).contains(&created)
             && created > self.globals.payment_ids.forgotten_date.0.saturating_add(lead)
-    }
-
-    /// Starts to fetch the index entries that a block's ids will need, so that those trips to memory overlap.
-    pub(crate) fn prefetch_ids<'a>(&self, sent: impl Iterator<Item = (MemberId, &'a [Request])>) {
-        let mut keys = Vec::new();
-        for (member, requests) in sent {
-            let Some(payer) = self.state.member(member) else { continue };
-            keys.reserve(requests.len().max(BURST));
-            let ids = requests.iter().filter_map(|request| request.operation.payment_id());
-            ids.for_each(|id| keys.push((payer, id)));
-        }
-        let (table, offers) = (&self.state.payment_ids, &self.state.offers.slots().by_name);
-        for &key in &keys {
-            table.slots().prefetch(key);
-            offers.prefetch(key);
-        }
-        table.prefetch_oldest(&self.globals.payment_ids, keys.len());
     }
 }
