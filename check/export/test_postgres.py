@@ -94,7 +94,7 @@ class Loader:
         self.process = self._start()
 
     def _start(self) -> "subprocess.Popen[bytes]":
-        command = [sys.executable, str(ROOT / "deploy/export/load_postgres.py"), "--follow"]
+        command = [sys.executable, str(ROOT / "deploy/export/load_postgres.py"), "--follow", "--from-height", "1"]
         return subprocess.Popen(command, cwd=self._home, env=self._settings, start_new_session=True)
 
     def tend(self) -> bool:

@@ -4,6 +4,7 @@
 The table is its own cursor, and only whole rows are committed. So after any crash, just start it again.
 """
 
+import argparse
 import os
 import select
 import subprocess
@@ -26,10 +27,20 @@ def commit(rows: bytes) -> None:
     psql(rows=b"begin;\ncopy payments from stdin with (format csv);\n" + rows + b"\\.\ncommit;\n")
 
 
+def options(cursor: str) -> list[str]:
+    """`--from-height` counts only until the table has come that far, so it can stay in a service's command."""
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    parser.add_argument("--from-height", type=int)
+    known, others = parser.parse_known_args()
+    if known.from_height and (not cursor or int(cursor.split("-")[0]) < known.from_height):
+        return ["--from-height", str(known.from_height), *others]
+    return ["--cursor", cursor, *others] if cursor else others
+
+
 def main() -> int:
     psql("--file", Path(__file__).with_name("payments.sql"))
     cursor = psql("--command", LAST_CURSOR)
-    command = ["kestrel", "export", "--csv", *(["--cursor", cursor] if cursor else []), *sys.argv[1:]]
+    command = ["kestrel", "export", "--csv", *options(cursor)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as export:
         assert export.stdout
         export.stdout.readline()
