@@ -15,6 +15,7 @@
 //! history-N.blocks     see `segment`               in the order in which they arrived
 //! history-N.index      see `index`                 once the segment is sealed
 //! history-M.index      see `skip`                  a skip index has no blocks
+//! history-heads-V      see `volumes`               once there are many segments
 //! history-ids-D-N      see `id_index`              once there are many payment ids
 //! tail-HEIGHT-HASH     see `fill`                  blocks that are not yet proven
 //! ```
@@ -26,15 +27,20 @@
 mod catalog;
 mod files;
 mod floor;
+mod growth;
 mod id_index;
 mod index;
 mod inventory;
 mod manifest;
+mod opening;
+mod outline;
+mod parallel;
 mod query;
 mod repair;
 mod segment;
 mod shared;
 mod varint;
+mod volumes;
 mod writer;
 
 pub use catalog::Extent;
@@ -43,11 +49,13 @@ pub use index::ids::PaymentName;
 pub use inventory::SegmentFiles;
 use kestrel_types::Height;
 pub use manifest::{HistoryOwner, reassign_history};
+pub use outline::{BlockSource, Outline};
 pub use query::find::{Bookmark, Finder};
 pub use query::live::{FeedNews, NewBlock};
 pub use query::movement::Movement;
 pub use query::page::{Feed, FeedEntry, FeedEvent, FeedQuery, Sent};
 pub use query::payments::{PaymentQuery, Screening};
+pub use query::presented::ProvenPayment;
 pub use query::reader::HistoryReader;
 pub use query::statement::{Statement, StatementEntry, StatementQuery};
 pub use repair::lineage::Lineage;
@@ -84,6 +92,10 @@ pub struct HistoryOptions {
     pub id_filter_bytes_max: usize,
     /// A slice of the index of payment ids is split once it has more entries. Up to half as many need no file.
     pub id_slice_entries: usize,
+    /// How many segments and skip indexes a [volume](crate::Volume) takes, up to 1,000. As many come before the first.
+    pub volume_files: u64,
+    /// How many threads opening may use.
+    pub open_threads: usize,
 }
 
 impl Default for HistoryOptions {
@@ -100,6 +112,8 @@ impl Default for HistoryOptions {
             scrub_bytes_per_second: 16 << 20,
             id_filter_bytes_max: 1 << 30,
             id_slice_entries: 2 << 20,
+            volume_files: crate::Volume::NUMBERS,
+            open_threads: 1,
         }
     }
 }
