@@ -4,7 +4,7 @@
 
 **Summary:** A starved gateway says so and its peers report it, unless they lag too. An idle client dials one replica and rules most others out by their round trips. A crowd that loses a replica makes only the handshakes that are due.
 
-All figures are single runs on 16 or 32 cores of a VM with AVX-512 IFMA, beside builds at idle priority, unless they are said to be simulated.
+The figures of all but one section are single runs on 16 or 32 cores of a VM with AVX-512 IFMA, beside builds at idle priority, unless they are said to be simulated.
 
 ## A starved gateway
 
@@ -38,6 +38,24 @@ A gateway that is cut off from its peers showed the same bug, since it lists few
 a spare is given up only once a better one is ready, and no replica that is reported down is dialled in its place. Together those brought it back to 517.
 
 What is left is the spare's work for a thousand feeds and repeats that come at one moment.
+
+## At full size
+
+These are three alternated runs on a quiet EPYC of 32 cores without IFMA, built without link-time optimisation. `29e62d32` has `is_slow` and the first form of the bounds, and `93e6762f` has all of this page. No answer was wrong or missing.
+
+| | `29e62d32` | `93e6762f` | Target |
+|---|---|---|--:|
+| The daily peak with `--fault 4:slow:2`: worst site's p99, ms | 386, 300, 557 | 288, 321, 310 | 250 |
+| Its longest wait | 823, 694, 1,134 | 565, 652, 645 | 600 |
+| Its steal, % | 2, 1, 23 | 2, 12, 5 | |
+| 10,000 members at 200,000 a second for 10 s, with `--fault 6:kill:1`: longest wait, ms | 1,049, 2,231, 1,124 | 2,082, 2,428, 1,635 | 600 |
+| Its failovers, of 1,429 that are due | 1,457, 2,001, 1,556 | 1,435, 1,610, 1,436 | |
+| Its generator's cores | 6.8, 6.6, 6.3 | 6.2, 5.5, 5.6 | |
+| Its steal, % | 2, 2, 4 | 1, 14, 13 | |
+| Until its members had connected and measured, s | 8.1, 8.2, 8.4 | 8.2, 8.7, 8.3 | 3 |
+
+**Every target is missed, and the killed gateway's longest wait is no better, and perhaps worse.** The gateways backed off by 90 to 370 ms in those runs, so the machine was at its limit with six replicas.
+We did not trace whether the longest waits were at the spare or in the leader's queue.
 
 ## Connecting
 
