@@ -1,6 +1,6 @@
 # The check of the connector, the reactor and the other late changes of 0.4.0
 
-**Summary:** Aimed cases found three bugs, each of which paid twice. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
+**Summary:** Aimed cases found three bugs that paid twice, and one wrong status. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
 
 The check was independent of the code. It read each change as it arrived, and aimed cases at it on real processes.
 
@@ -11,10 +11,10 @@ The check was independent of the code. It read each change as it arrived, and ai
 | The connector paid a redated copy of a message that `file send` of 0.3.0 had paid, although `file send` refused it. | `connector_pays_again_what_an_earlier_release_paid.py` |
 | The connector made one return three times, under three spellings of its UUID. | `connector_returns_twice_under_one_uuid.py` |
 | With a block lost, `file send` passed over the later ones, and paid a row of 0.3.0 again. | `lost_block_hides_a_later_unclaimed_payment.py` |
+| The connector answered 422, which asks for a correction, to a message that was past retention. | `connector_outlasts_a_recovery_and_retention.py` |
 
 ## What is left
 
-- The connector answers an ISO 20022 message that is past retention with 422 and advice to give new ids. Its page promises 409. The message is not paid again.
 - Read, and not reproduced: a repeat at a second connector may say `offered` of an offer that has ended.
 - The connector's records of spans that it has found clear have no case.
 
@@ -27,6 +27,7 @@ The check was independent of the code. It read each change as it arrived, and ai
 | The executor: signatures, hashing, decoding, pinned states and the deeper pipeline | Read. It agreed with that of 0.3.0 in the upgrade |
 | The connector, killed again and again, and across a recovery | `connector_pays_once_while_everything_is_killed.py`, `connector_outlasts_a_recovery_and_retention.py` |
 | Receipts as the evidence for a return | Read, and `presented_receipt_returns_no_more_than_was_paid.py` |
+| Volumes, and the parallel start | Read, and the storms with small bounds |
 | Notices and the export | Read, and now part of `check/run` |
 | An observer's reads from the archive, keys in a token, recalls in ISO 20022, hung replicas, and the hiding of silent members | Only read |
 
@@ -48,5 +49,8 @@ The runs marked *switch* used a recorder outside the repository, which has a pac
 | Notices, before their merge | With signatures and observers, and a storm | 158,478 | hold, after two corrections of the judge |
 | With the reactor, notices and the connector | A storm | 97,210 | holds |
 | With the export too | With signatures and observers, and 175,369 exported rows | 121,372 | holds |
-| The same | A storm with retention and a recovery | | **no verdict:** the judge lacked a header, as is [known](../known-issues.md) |
+| The same | A storm with retention and a recovery | | **no verdict:** the judge lacked a header, as is [known](../../docs/known-issues.md) |
 | The same | *Switch*: the upgrade, its rollback and the activation, with signatures | 70,685 | holds |
+| With the executor, old payments and a draft of the volumes | A storm with two recoveries | 271,745 | holds |
+| The same | A storm through the upgrade, its rollback and the activation | 294,662 | holds |
+| The same, with small bounds | A storm with a full table and retention | 173,937 | holds |
