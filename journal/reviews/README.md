@@ -10,6 +10,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [The first check of the promises of release 0.2.0](check-of-release-0-2.md). Two promises were broken, and both have since been fixed. No payment was lost or answered wrongly. The judge had become more lenient in four places, of which three are tightened.
 - [The last check of the promises of release 0.3.0](check-of-release-0-3.md). No record that could be judged showed a lost or a second payment. One storm left a record that could not be judged.
 - [The check of the redesigns of release 0.4.0](check-of-release-0-4.md). Aimed cases found ten bugs, of which four paid twice or used one credit twice. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
+- [The check of the connector, the reactor and the other late changes of 0.4.0](check-of-the-connector-and-the-reactor.md). Aimed cases found three bugs that paid twice, and one wrong status. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
 - [The checks of the promises, up to release 0.1.0](earlier-checks-of-the-promises.md). The runs and the verdicts of each check from 34ee6a8 to fb52435d, with the promises as they were worded then.
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
 - [A second review of files, settlement models and the new indexes](files-and-settlements.md). Two ways in which CSV paid wrongly are ended. Nothing was found in the settlement models, or in making the indexes of 0.2.0 again.
