@@ -5,7 +5,7 @@ use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 use kestrel_api::{
     Invalid, Problem, ProblemCode, TOKEN_HEADER, pb::operator_client::OperatorClient,
 };
-use kestrel_types::{Height, ReadToken, ReplicaId};
+use kestrel_types::{Height, ReadToken, ReplicaId, ReplicaSet};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
@@ -50,6 +50,30 @@ pub(crate) struct Round {
     met_overload: bool,
     /// An observer has said that the call goes through the log.
     pub(crate) needs_voter: bool,
+    /// Those of this pass and of all before it.
+    pub(crate) refusals: Refusals,
+}
+
+/// The replicas that have turned a read away.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Refusals {
+    all: ReplicaSet,
+    /// Those whose last reason was that they lack a block.
+    lacking: ReplicaSet,
+}
+
+impl Refusals {
+    fn note(&mut self, id: ReplicaId, code: ProblemCode) {
+        self.all.set(id, true);
+        self.lacking.set(id, code == ProblemCode::HistoryMissing);
+    }
+
+    /// Whether a majority of the voters lack a block, and none that has answered may hold it. Fewer may only be
+    /// rebuilding.
+    pub(crate) fn show_a_loss(self, voters: ReplicaSet) -> bool {
+        let count = |some: ReplicaSet| some.iter().filter(|id| voters.contains(*id)).count();
+        count(self.lacking) == count(self.all) && count(self.lacking) >= voters.quorum()
+    }
 }
 
 pub(crate) fn operator(channel: Channel) -> OperatorClient<Channel> {
@@ -172,10 +196,24 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
+        self.call_in(&mut Round::default(), wait, grace, message, method).await
+    }
+
+    /// Likewise, and leaves in `round` what the voters said.
+    pub(crate) async fn call_in<M: Clone + 'static, R, F>(
+        &self,
+        round: &mut Round,
+        wait: Duration,
+        grace: &Grace<'_>,
+        message: M,
+        method: impl Fn(Channel, Request<M>) -> F,
+    ) -> Result<R, Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
         let (begun, shared) = (Instant::now(), &self.0.shared);
         let mut obstacle = Obstacle::NoReplica;
         let attempts = async {
-            let mut round = Round::default();
             loop {
                 if round.tried.is_empty()
                     && let Some(response) =
@@ -183,9 +221,8 @@ impl Client {
                 {
                     return Ok(response);
                 }
-                let Some(route) = self.pick(&mut round).await? else { continue };
-                let attempt =
-                    self.attempt(route, (&message, &method), &mut round, &mut obstacle, grace);
+                let Some(route) = self.pick(round).await? else { continue };
+                let attempt = self.attempt(route, (&message, &method), round, &mut obstacle, grace);
                 if let Some(response) = attempt.await? {
                     return Ok(response);
                 }
@@ -231,6 +268,7 @@ impl Client {
             shared.coverage.miss();
             return Err(error);
         }
+        round.refusals.note(id, problem.code);
         round.needs_voter |= problem.code == ProblemCode::NotVoter;
         if problem.code == ProblemCode::Overloaded {
             shared.overloads.fetch_add(1, Ordering::Relaxed);
@@ -253,7 +291,7 @@ impl Client {
         denial.map_or(Ok(()), Err)?;
         let untried = self.untried(round);
         if untried.is_none() {
-            *round = Round::default();
+            *round = Round { refusals: round.refusals, ..Round::default() };
             sleep(ROUND_PAUSE).await;
         }
         Ok(untried)
@@ -318,5 +356,29 @@ impl Client {
     fn doubt(&self, id: ReplicaId) {
         self.0.shared.doubt(id);
         self.nudge();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ProblemCode::{HistoryMissing as Lacks, Overloaded as Busy};
+
+    use super::*;
+
+    #[test]
+    fn a_block_is_lost_only_if_a_majority_lacks_it_and_no_voter_says_otherwise() {
+        for (answers, is_lost) in [
+            (&[][..], false),
+            (&[(0, Lacks), (0, Lacks), (0, Lacks)], false),
+            (&[(0, Lacks), (7, Lacks)], false),
+            (&[(0, Lacks), (1, Lacks)], true),
+            (&[(2, Busy), (0, Lacks), (1, Lacks)], false),
+            (&[(0, Lacks), (1, Lacks), (2, Lacks), (2, Busy)], false),
+            (&[(2, Busy), (0, Lacks), (1, Lacks), (2, Lacks)], true),
+        ] {
+            let mut refusals = Refusals::default();
+            answers.iter().for_each(|(id, code)| refusals.note(ReplicaId(*id), *code));
+            assert_eq!(refusals.show_a_loss(ReplicaSet::first(3)), is_lost, "{answers:?}");
+        }
     }
 }

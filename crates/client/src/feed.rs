@@ -1,22 +1,20 @@
 //! A member's requests and incoming payments as they become final, with no gap and no repeat.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
+use std::time::Duration;
 
-use kestrel_api::{
-    Cursor, Invalid, Problem,
-    pb::{self, ProblemCode},
-};
+use kestrel_api::{Cursor, Invalid, pb};
 use kestrel_types::{
     AccountId, Amount, ClientId, DayClose, Details, Effect, Height, LedgerEvent, MemberId, Outcome,
-    PaymentId, Place, ReplicaId, Request, ReturnOf, Timestamp,
+    PaymentId, Place, ReplicaId, Request, ReturnOf, Timestamp, Verifier,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status, Streaming};
 
-use crate::{Client, Error, FeedNotice, call::ledger, grace::Grace};
+use crate::{
+    Client, Error, FeedNotice,
+    call::{Round, ledger},
+    grace::Grace,
+};
 
 /// How long a replica waits for news before it sends an empty page.
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(1);
@@ -143,8 +141,8 @@ impl Client {
     }
 
     /// One page of the requests that the member sent under a client `number`, from `cursor` through the block `last`,
-    /// and where the next page starts. It waits for no news. `None` means that the replicas still lacked one of those
-    /// blocks at the deadline.
+    /// and where the next page starts. It waits for no news. `None` means that one of those blocks is lost: at the deadline
+    /// every voter that had answered lacked one, and those were a majority.
     pub async fn sent_under(
         &self,
         number: u64,
@@ -158,14 +156,12 @@ impl Client {
             with_notices: Some(true),
             ..Default::default()
         };
-        let is_missing = AtomicBool::new(false);
-        let note = |status: &Status| {
-            let code = Problem::from_status(status).map(|it| it.code);
-            is_missing.store(code == Some(ProblemCode::HistoryMissing), Ordering::Relaxed);
-        };
-        let read = |to, it| async { ledger(to).read_feed(it).await.inspect_err(note) };
-        let page = match self.call(request, read).await {
-            Err(Error::Unknown(_)) if is_missing.load(Ordering::Relaxed) => return Ok(None),
+        let (mut round, grace) = (Round::default(), self.0.grace.begin::<pb::FeedRequest>());
+        let read = |to, it| async { ledger(to).read_feed(it).await };
+        let page = self.call_in(&mut round, Duration::ZERO, &grace, request, read).await;
+        let voters = self.0.directory.known().keys.voters();
+        let page = match page {
+            Err(Error::Unknown(_)) if round.refusals.show_a_loss(voters) => return Ok(None),
             page => page?,
         };
         let (FeedPage { mut entries, .. }, next) = decode(page)?;

@@ -6,7 +6,7 @@
 use std::{convert::Infallible, fs, time::Duration};
 
 use kestrel_api::{Problem, ProblemCode};
-use kestrel_client::{Client, Freshness, Options, Period, Profile};
+use kestrel_client::{Client, Error, Freshness, Options, Period, Profile};
 use kestrel_lab::cluster::{Cluster, Spec};
 use kestrel_types::{Height, MemberId, Place, ReplicaId, Seq};
 use kestrel_wan::Delays;
@@ -20,8 +20,8 @@ use tower::ServiceExt;
 
 use crate::{BANK, PAYER, commands::kestrel, impostor::StandIn, pay, spec};
 
-const READS_OF_HISTORY: [&str; 6] =
-    ["GetRequest", "GetReceipt", "GetStatement", "Feed", "ReadLog", "ExportHistory"];
+const READS_OF_HISTORY: [&str; 7] =
+    ["GetRequest", "GetReceipt", "GetStatement", "Feed", "ReadFeed", "ReadLog", "ExportHistory"];
 /// Long enough for a new client to measure all replicas, and to hang up on all but two.
 const SURVEY: Duration = Duration::from_secs(4);
 /// Three connections are opened in turn, and each takes under a second.
@@ -103,4 +103,27 @@ async fn a_backup_finds_the_replica_that_has_the_history() {
     let words = format!("backup --out {} --deadline-ms {deadline_ms}", out.display());
     let (exit, json) = tokio::task::block_in_place(|| kestrel(&cluster, &words));
     assert!(exit == 0 && json["height"].as_u64() >= Some(paid.place.height.0), "{json}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_counts_as_lost_only_if_most_voters_lack_it() {
+    let cluster = Cluster::launch(spec(3)).await.unwrap();
+    let paid = cluster.client(BANK).unwrap().submit(7, Seq(1), pay(5)).await.unwrap();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let search = async |lacking: usize| {
+        let mut profile = cluster.profile_at(0);
+        for (id, replica) in cluster.ids().zip(&mut profile.replicas) {
+            replica.address = match id.index() < lacking {
+                true => without_history(&cluster, id, &replica.address).await,
+                false => silent.local_addr().unwrap().to_string(),
+            };
+        }
+        let options = Options { deadline: DEADLINE, ..Options::default() };
+        let client = Client::new(&profile, cluster.key(BANK).unwrap(), options).unwrap();
+        client.ready().await.unwrap();
+        client.sent_under(7, Place::default().into(), paid.place.height).await
+    };
+    let (one, two) = tokio::join!(search(1), search(2));
+    assert!(matches!(one, Err(Error::Unknown(_))), "{one:?}");
+    assert_eq!(two, Ok(None));
 }
