@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_admission::Unverified;
-use kestrel_net::budget::Stopwatch;
+use kestrel_net::{arrival, budget::Stopwatch};
 
 use super::{
     Side,
@@ -18,6 +18,8 @@ use crate::{
     service::{Outlook, Service, Verdict},
 };
 
+/// What a visit reads of a socket. It stops sooner, as soon as there is anything for `h2`, whose frames are far dearer.
+const READ_BYTES_MAX: usize = 32 << 10;
 /// A line's further streams wait for its next visit once this one has taken so long.
 const READING_MAX: Duration = Duration::from_micros(200);
 /// Likewise its further batches, once it has had so many bytes admitted.
@@ -83,11 +85,10 @@ fn streams(state: &mut State) -> impl Iterator<Item = &mut HotSubmit> {
 
 fn read(line: &Line, state: &mut State) {
     let (waker, quota) = (line.waker(Side::Input), &line.connection.read_quota);
-    line.transport.lock().read(waker, || line.connection.end_quantum());
-    // A socket that has changed its watcher has forgotten who waits to write.
-    if quota.is_blocked.load(Relaxed) {
-        line.output_waker().wake_by_ref();
-    }
+    line.transport.lock().read(waker, || {
+        line.connection.end_quantum();
+        quota.quantum_left.store(READ_BYTES_MAX, Relaxed);
+    });
     let (mut context, arrived_at) = (Context::from_waker(waker), quota.input.since());
     streams(state).for_each(|submit| submit.pump.poll_on_lane(&context, arrived_at));
     let began = (state.submits.len() > 1).then(Instant::now);
@@ -157,11 +158,15 @@ impl HotSubmit {
         if !self.stream.has_room() || !self.responses.has_room() {
             return false;
         }
-        let Poll::Ready(message) = self.messages.poll_next(context, decode_submit) else {
+        // The date moves only with a new frame, and the message may lie in the stream's last.
+        arrival::renew(self.arrived_at);
+        let polled = self.messages.poll_next(context, decode_submit);
+        self.arrived_at = arrival::current();
+        let Poll::Ready(message) = polled else {
             self.is_held_back = false;
             return false;
         };
-        self.stream.receive(message);
+        self.stream.receive(message, self.arrived_at);
         true
     }
 }
