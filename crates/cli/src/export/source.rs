@@ -153,9 +153,13 @@ impl Source {
         })
     }
 
-    /// The kept height is only advice: the cursor that the user then gives is checked as this one was.
+    /// A kept height that is too high does no harm, since the next cursor is checked too. One that is too low would
+    /// have sound rows deleted, and a profile from before the last recovery has only such heights.
     fn given_up(&self, Cursor { height, .. }: Cursor) -> GivenUp {
-        let points = self.profile.timeline.iter().flat_map(|it| &it.branch_points);
+        let head = self.runtime.block_on(self.client.header(None));
+        let present = head.ok().map(|(header, _)| header.term.timeline());
+        let timeline = self.profile.timeline.iter().filter(|it| Some(it.first_term) == present);
+        let points = timeline.flat_map(|it| &it.branch_points);
         GivenUp { height, kept: points.map(|it| it.height).filter(|it| *it < height).max() }
     }
 }

@@ -192,6 +192,23 @@ async fn rows_that_a_recovery_gave_up_must_be_deleted_before_it_goes_on() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_profile_from_before_a_second_recovery_names_no_height_to_delete_above() -> Result<()> {
+    let (cluster, _) = with_old_disks().await?;
+    recover(&cluster).await?;
+    let kept = pay(&cluster, 101..=110).await?[9].height;
+    cluster.status_until(ReplicaId(0), |it| it.replica.durable >= kept).await?;
+    cluster.copy_disk(ReplicaId(0))?;
+    pay(&cluster, 111..=120).await?;
+    let (old, file) = (rows(&cluster, "").await?, cluster.dir().join("cluster.toml"));
+    let profile = std::fs::read(&file)?;
+    cluster.ids().try_for_each(|id| cluster.reboot(id))?;
+    recover(&cluster).await?;
+    std::fs::write(&file, profile)?;
+    export(&cluster, &after(&old[old.len() - 1])).await?.assert_says(4, "has announced");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rows_below_the_floor_come_from_the_archive_or_are_never_skipped_in_silence() -> Result<()>
 {
     let cluster = Cluster::launch(spec(1)).await?;
