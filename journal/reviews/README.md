@@ -40,7 +40,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A review of three changes to the election](review-of-the-election.md).
 - [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md).
 - [A review of the last repairs](review-of-the-last-repairs.md).
-- [A review of the verifier's lanes, the lean executor, the export and the deep pipeline](review-of-the-lean-executor.md). One rebuilding replica could make a file pass over an earlier payment, a brief queue could starve a member, and the export could advise deleting sound rows. All three are fixed. Nothing was found that gives two replicas different verdicts or hashes.
+- [A review of the verifier's lanes, the lean executor, the export and the deep pipeline](review-of-the-lean-executor.md). One rebuilding replica could make a file pass over an earlier payment, a brief queue could starve a member, and the export could advise deleting sound rows. All are fixed. Nothing was found that gives two replicas different verdicts or hashes.
 - [A review of the logbook's marks](review-of-the-marks.md).
 - [A review of the verifier, the client's signer and the bounds on block times](review-of-the-verifier-and-times.md). The verifier, the signer and restarts held. Four wrong clocks can stall the ledger after they are corrected. That is now a stated limit with a way out, and one promise in SECURITY.md is corrected.
 - [The second check of the promises of release 0.2.0](second-check-of-release-0-2.md). No promise was broken in four runs under faults, with ids, offers, observers, spreading and signatures. The judge could crash on a false record, and lacked tests of its new rules.

@@ -1,6 +1,6 @@
 # A review of the verifier's lanes, the lean executor, the export and the deep pipeline
 
-**Summary:** One rebuilding replica could make a file pass over an earlier payment, a brief queue could starve a member, and the export could advise deleting sound rows. All three are fixed. Nothing was found that gives two replicas different verdicts or hashes.
+**Summary:** One rebuilding replica could make a file pass over an earlier payment, a brief queue could starve a member, and the export could advise deleting sound rows. All are fixed. Nothing was found that gives two replicas different verdicts or hashes.
 
 A reader who had written none of it read the changes from `d2957aed` to `29e62d32`.
 
@@ -11,7 +11,7 @@ A reader who had written none of it read the changes from `d2957aed` to `29e62d3
 | 1 | `Client::sent_under` took the last replica's error as its verdict. If one was rebuilding and the holders were out of reach, a file counted the block as lost and could go on to pay. | Fixed. Every voter that answered must lack it, and they must be a majority. Observers do not count. The test is `a_block_counts_as_lost_only_if_most_voters_lack_it`. |
 | 2 | A batch that was served in order got the virtual time as its stamp, and that never advanced. So all such batches passed one that had come while the queue was longer, until the queue was empty or long again. In a unit test, a million transfers passed one batch. It was not measured under load. | Fixed. Such a batch follows all others. |
 | 3 | After a second recovery, an export with the old profile advised deleting the rows above the *first* recovery's height. A running `--follow` always has the old profile. Those rows may be past retention. It was reproduced on three replicas. | Fixed. It names a height only from a profile of the present timeline. |
-| 4 | `load_postgres.py` added `--cursor` beside `--from-height`, which conflict. With that argument it failed at each restart. It was found by reading. | Passed to the export's author. |
+| 4 | `load_postgres.py` added `--cursor` beside `--from-height`, which conflict. With that argument it failed at each restart. It was found by reading. | Fixed. |
 
 What is left of the first: a block counts as lost if a majority are rebuilding while all its holders are silent. And the search above a lost block gives each page half a second, so it takes a slow page for a lost one. It runs only for blocks from before the file was made, as [the known issues](../../docs/known-issues.md) say.
 
