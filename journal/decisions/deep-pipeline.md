@@ -29,7 +29,9 @@ The host was also quietest in the last row, so it overstates the gain. Its two c
 The number of members in the queue does not tell the two apart, since the fair queue lets all but a few dozen pass in both. The size of the batches does: by calculation, over half of the national load comes in batches of at most 512 even at a long send interval, and 3% of a flood.
 A flooder that sends small batches can get the deeper pipeline, and so cost the others those 25 ms.
 
-The extra depth also needs the capacity to exceed the mean rate, so an executor that really is full gets none.
+The extra depth also needs the CPU time to show that the executor waits, so one that really is full gets none. A follower counts as behind that much later.
+Our first form went by the best sample too, and let each follower's own figures set its threshold. The first deepened the queues of thin links, and the second no longer waited for a slow gateway that carried the load. **The form that was kept is not one of the three rows.**
+The simulator reports no CPU time, so only unit tests and real processes reach the deeper pipeline.
 
 ## A brief queue
 

@@ -23,7 +23,7 @@ use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::D
 use kestrel_types::{Height, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use super::{amount_in, meter::GAIN_MAX, next_departure, time_for};
+use super::{amount_in, next_departure, time_for};
 
 /// A block may take this much longer than the network needs before it counts as late. That covers
 /// its execution and two syncs of a poor disk.
@@ -208,6 +208,8 @@ pub(crate) struct FlowController {
     recent_small: f64,
     /// What the leader's executor did in a second of work, as of the last block.
     own_mean: u64,
+    /// See [`Meter::gain`](super::Meter::gain).
+    gain: f64,
 }
 
 /// What the pace after a block is worked out from.
@@ -247,6 +249,7 @@ impl FlowController {
             recent: (0.0, 0.0),
             recent_small: 0.0,
             own_mean: u64::MAX,
+            gain: 0.0,
         }
     }
 
@@ -256,6 +259,10 @@ impl FlowController {
 
     pub(crate) fn set_link_rate(&mut self, rate: Option<u64>) {
         self.limits.link_rate = rate;
+    }
+
+    pub(crate) fn set_gain(&mut self, gain: f64) {
+        self.gain = gain;
     }
 
     pub(crate) fn set_load(&mut self, load: u64) {
@@ -282,10 +289,7 @@ impl FlowController {
         let behind = self.quantum().mul_f64(BEHIND_QUANTA);
         let limit = |Report { replica, capacity, is_source, .. }: &Report| {
             let behind = if capacity.rate >= FAST_RATE { behind.max(BEHIND_MIN) } else { behind };
-            // Waits between its stages are no backlog.
-            let idleness = capacity.rate as f64 / capacity.mean_rate.max(1) as f64;
-            let behind = behind.mul_f64(idleness.clamp(1.0, GAIN_MAX));
-            let excess = capacity.queue_delay.checked_sub(behind)?;
+            let excess = capacity.queue_delay.checked_sub(behind.mul_f64(self.depth()))?;
             let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
             (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
         };
@@ -356,8 +360,7 @@ impl FlowController {
 
     /// From 1 to 2: how many times the usual amount the pipeline may hold.
     fn depth(&self) -> f64 {
-        let gain = self.own_rates[0] as f64 / self.own_mean.max(1) as f64;
-        1.0 + self.breadth() * progress(gain, (1.0, IDLE_GAIN))
+        1.0 + self.breadth() * progress(self.gain, (1.0, IDLE_GAIN))
     }
 
     /// A block holds at least what can arrive in one interval.

@@ -19,7 +19,7 @@ const KEPT: f64 = 7.0 / 8.0;
 const PEAK_HEARTBEATS: usize = 16;
 /// CPU time is believed up to this many times the mean rate. If the cores are not there, or another stage is the
 /// slowest, blocks wait that much longer for the executor.
-pub(super) const GAIN_MAX: f64 = 3.0;
+const GAIN_MAX: f64 = 3.0;
 /// The load is measured over this long at least.
 const LOAD_SAMPLE_TIME: Duration = Duration::from_millis(500);
 
@@ -103,9 +103,13 @@ impl Meter {
 
     /// What it could do in a second, if it were given enough.
     pub(crate) fn capacity(&self) -> u64 {
-        let by_cpu = (self.transfers + PRIOR.0) / (self.cpu_seconds + PRIOR.1);
-        let believed = self.cpu_total.map_or(0.0, |_| by_cpu.min(GAIN_MAX * self.mean() as f64));
-        self.peak().max(believed as u64)
+        self.peak().max((self.gain() * self.mean() as f64) as u64)
+    }
+
+    /// How many times its mean its CPU time would allow, or zero if that is not known.
+    pub(crate) fn gain(&self) -> f64 {
+        let gain = (self.busy_seconds + PRIOR.1) / (self.cpu_seconds + PRIOR.1);
+        self.cpu_total.map_or(0.0, |_| gain.min(GAIN_MAX))
     }
 
     fn count(&mut self, now: Duration, since: Duration) {

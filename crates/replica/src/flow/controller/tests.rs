@@ -215,7 +215,7 @@ fn the_admission_rate_is_no_more_than_the_link_carries() {
 /// After twenty blocks of which this part came in small batches, from an executor that does `mean` of its `RATE`.
 fn loaded(small_part: f64, mean: u64) -> FlowController {
     let mut controller = controller(LIMITS, |_| {});
-    controller.set_own_rate(RATE);
+    controller.set_gain(RATE as f64 / mean as f64);
     for height in 1..=20 {
         let in_small_batches = (10_000.0 * small_part) as u64;
         let held = Contents { transfers: 10_000, in_small_batches, ..Contents::default() };
