@@ -19,4 +19,4 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 - [Where the last five milliseconds go, and whose the tail is](tail.md). Indexes are written and files freed a little at a time, freed memory is kept, the log writes over zeros, and senders write to their own sockets.
 - [The whole target on separate machines](the-whole-target.md). What seven machines with 8 cores and 32 GiB carry with 250 million accounts and 10,000 members, and how a killed or emptied replica comes back under that load.
 - [Where the tails of two million a second and of the daily peak come from](where-the-tails-come-from.md). Two million a second are over 90% of what the leader admits on one machine, so a few percent of CPU time decide between 250 ms and seconds, under 0.3.0 too. The daily peak waits for cores, and not for links or intervals.
-- [Where the time goes](where-the-time-goes.md). At the daily peak a payment waits mostly for the network. Under the national load the machines mostly waited for each other: the leader held back the largest members while a third of the cores were idle.
+- [Where the time goes](where-the-time-goes.md). At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower now sets the rate.

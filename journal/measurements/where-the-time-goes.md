@@ -1,10 +1,10 @@
 # Where the time goes
 
-**Summary:** At the daily peak a payment waits mostly for the network. Under the national load the machines mostly waited for each other: the leader held back the largest members while a third of the cores were idle.
+**Summary:** At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower now sets the rate.
 
 [`check/time-table`](../../check/time-table) makes these tables from the replicas' own stamps and from `/proc`. The **limit** is the network's three hops to a majority and back, as the least transit times in the same run show them.
 It leaves nothing for computing. The phases are timed from the leader's cut of each block. Of seven machines, "half" is the fourth and "90%" the sixth. A cell with two figures is the median / p99 over blocks or batches, in ms.
-A batch counts as reaching its gateway when its socket was last read, so its first phase is overstated by up to one beat of 4 ms. Every run here is a single one, and had no wrong or missing answer.
+A batch counts as reaching its gateway when its socket was last read, so its first phase is overstated by up to one beat of 4 ms. Every run here is a single one, and had no wrong or missing answer unless it is said to have no verdict.
 
 ## Before this work, at `d2957aed`
 
@@ -51,3 +51,35 @@ They did show that such a machine held all seven to 120,000 to 300,000 a second.
 ## After the changes
 
 The third question is whether seven machines of 8 cores and 32 GiB now carry the national load with its 250 million accounts, and what binds if they do not. Four such replicas and their load fill one machine's cores and its disk.
+
+**They did not carry it, and the run has no verdict.** It had the lanes' loop, the lean executor and the first form of the deeper pipeline, without link-time optimisation. It offered 400,000 a second, then 700,000 and then a million, for 52 s in all.
+Draining that took 220 s, which is about 175,000 a second, and ended as the disks of 19 GB filled. The checker then took 9 GB beside a replica of 24, and three replicas were killed for lack of memory. So no answer was checked, and the members' own waits were lost.
+
+| 250 million accounts, while it offered | 400,000 | 700,000 | 1,000,000 |
+|---|---|---|---|
+| A batch at the farthest gateway: limit; typical; slowest 1% | 115; 155; 425 | 115; 166; 5,209 | 113; 161; 22,607 |
+| The worst gateway's slowest 1% | 1,294 | 5,209 | 32,038 |
+| Has the block: half; 90%; last | 32 / 41; 44 / 58; 52 / 65 | 32 / 45; 43 / 58; 49 / 79 | 30 / 40; 41 / 53; 51 / 73 |
+| Has executed it | 44 / 64; 71 / 130; **246 / 381** | 54 / 86; 79 / 197; **142 / 361** | 43 / 86; 93 / 189; **145 / 364** |
+| Knows that it is final | 80 / 105; 101 / 135; 246 / 382 | 95 / 135; 105 / 197; 145 / 361 | 87 / 133; 103 / 189; 145 / 364 |
+| A replica's cores: computing; in the kernel | 1.94; 0.73 | 2.24; 0.72 | 2.14; 0.69 |
+| Its threads waiting for a core; for the disk | 2.30; 0.21 | 3.56; 0.18 | 3.18; 0.19 |
+| Idle cores of 8; stolen | 2.1 to 4.1; 0 to 2.0 | 1.8 to 3.3; 0.1 to 2.3 | 1.9 to 3.7; 0.2 to 2.0 |
+| The last to execute, and its stolen cores | replica 4, 1.5 | replica 4, 0.9 | replica 5, 0.9 |
+
+Each machine's generator took 0.8 cores, and its tunnel 0.4. A replica's memory peaked at 22.6 to 23.4 GiB. The first snapshot was being written in the first two columns.
+
+**Now it is the tail.** Half of the replicas execute a block within about 15 to 25 ms of its arrival, but the last needs 100 to 200. In 13 of 14 samples the leader was waiting for such a follower, at 147,000 to 197,000 a second.
+
+To tell the size from the build, the same machines then ran both builds among 3 million accounts at 300,000 a second, once each. Every answer was right. The p99 at the seven sites was 7.1 to 10.9 s at `d2957aed`.
+At `ac32429b` it was 0.6 to 0.7 s at five sites, and 3.9 and 4.1 s at two whose hosts withheld 1.6 and 3.1 cores. One host withheld 3.9 in the old build's run. Two runs at 500,000 gave no whole result, and we gave the machines back.
+
+## What stands in the way
+
+1. **The slowest follower sets everybody's rate.** The leader waits for a follower that is nearly as fast as the majority, so that its members keep their gateway. But it compares mean rates, and an executor that always holds a block has the mean that it is fed.
+   So by our reading a slow one passes that test too. It should be judged by its capacity, and left behind if it is slow, with its members moved. That move costs the others CPU time, so it needs a timed scenario with overlapping stages, which the simulator lacks.
+2. **Threads wait for a core as long as they run, with a third of the cores idle.** All lanes wake on one beat, and a block passes four threads. Priorities for the block's threads were not tried.
+3. **The thread that applies the rules** was half busy at 175,000 a second on those machines, which is four times [what it takes alone](../decisions/lean-execution.md). We did not separate the snapshot's pins, first touches of memory and the hosts.
+4. **The machines that we can borrow cannot show the target.** Their hosts withheld up to half of a machine's cores, and one has no room for both a replica and its checker.
+
+The protocol's own thread is not in the way yet. It takes 0.2 to 0.6 cores, and its profile is flat: a fifth is sending, and a fifth is five passes over each block's requests and events.
