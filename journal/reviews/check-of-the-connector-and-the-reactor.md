@@ -58,5 +58,6 @@ The runs marked *switch* used a recorder outside the repository, which has a pac
 | `b65b9ee5` | A storm through the upgrade, its rollback and the activation, with a full table and retention | 236,193 | holds |
 | The same | With signatures and observers | 188,963 | holds |
 | The same | *Switch*: the upgrade, with signatures | 30,559 | no wrong answer, but **the judge reported a stall of 16.8 s** |
+| The same | That run again, alone | 54,004 | holds. The longest stall was 0.5 s |
 
 In that stall the recorder noted the end of no call at all, not even by its deadline, while the replicas made about 400 blocks and changed their roster. So it was the recorder that stood still, on cores that it shared with the other two runs.
