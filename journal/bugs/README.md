@@ -19,6 +19,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
+| [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -446,6 +447,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restore counts an approver that the old disks show as revoked](recovery/restore-counts-an-approver-that-the-old-disks-show-revoked.md) | fixed |
 | [A restore overlooks a daily key's own revocation in the logs](recovery/restore-overlooks-a-daily-keys-own-revocation-in-the-logs.md) | fixed |
 | [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | fixed |
+| [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
 | [A leader that was restored by a moment stopped as diverged](recovery/restored-leader-stops-as-diverged.md) | fixed |
 | [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |
