@@ -58,6 +58,8 @@ def test_an_operator_installs_runs_upgrades_and_purges_them(packages: Path, tmp_
         *("-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe", "-device", "nvme,drive=disk,serial=1"),
         *("-serial", "stdio", "-kernel", root / "vmlinuz", "-append"),
         "root=/dev/nvme0n1 rootwait rw console=ttyS0 quiet panic=-1 no_timer_check systemd.unit=operator.service",
+        # This only ends a machine that hangs. Emulated, the script takes most of a quarter of an hour.
+        timeout_s=1800,
     )
     print(console)
     assert "ALL CHECKS PASSED" in console.splitlines()

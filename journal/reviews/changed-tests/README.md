@@ -25,6 +25,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that the rule of doubt changed](doubt.md).
 - [Tests that changed when more doubtful amounts were refused](doubtful-amounts.md). Two unit tests of the CSV reader gave it files that are now refused.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
+- [The time that the packages' machine may run](emulated-machine.md). The emulated machine is ended after 1,800 s in place of 900. No assertion has changed.
 - [Tests that changed with the end of rules 2](end-of-rules-2.md). The release before this one is now 0.3.0, and [rules 2 end by themselves](../../decisions/end-of-rules-2.md). Cases were ported where their promise stands, and deleted where they needed a running replica or command of 0.2.0 beside this release.
 - [Tests that changed with epochs](epochs.md). The log's pinned digest changed, and two simulator or ledger fixtures learnt of epochs. No older fault test's limits or seeds changed.
 - [Equal proposals became one request](equal-orders.md).
