@@ -25,11 +25,11 @@ The national load is a million a second for 8 s, with `--one-site` and 3 million
 
 The host was also quietest in the last row, so it overstates the gain. Its two changes were not tried apart. The new build was slower with bare transfers in every row, which was a fault of its own.
 
-**We chose the second row always, and the third only for a broad load.** A deeper pipeline delays every member by about 25 ms. That is worth paying if it ends a queue of seconds for a fifth of the payments, and not if it only lets a flood go faster.
+**We chose the second row's capacity always, and the rest only for a broad load.** A deeper pipeline delays every member by about 25 ms. That is worth paying if it ends a queue of seconds for a fifth of the payments, and not if it only lets a flood go faster.
 The number of members in the queue does not tell the two apart, since the fair queue lets all but a few dozen pass in both. The size of the batches does: by calculation, over half of the national load comes in batches of at most 512 even at a long send interval, and 3% of a flood.
 A flooder that sends small batches can get the deeper pipeline, and so cost the others those 25 ms.
 
-The extra depth also needs the CPU time to show that the executor waits, so one that really is full gets none. A follower counts as behind that much later.
+The extra depth also needs the CPU time to show that the executor waits, so it gets none while its serial thread is full. One that signatures or cores limit may get all of it. A follower counts as behind up to twice as late, which no test shows.
 Our first form went by the best sample too, and let each follower's own figures set its threshold. The first deepened the queues of thin links, and the second no longer waited for a slow gateway that carried the load. **The form that was kept is not one of the three rows.**
 The simulator reports no CPU time, so only unit tests and real processes reach the deeper pipeline.
 
@@ -37,6 +37,7 @@ The simulator reports no CPU time, so only unit tests and real processes reach t
 
 The fair queue puts all of a queue's wait on the largest members. Member 1 sends a tenth of the national load and half of its site's, so a queue of 40 ms cost it 250. While a broad load's whole queue is under 30 ms, batches now leave in the order in which they came.
 That was not timed by itself. The first form stamped such a batch with the virtual time, so it passed those that had been queued fairly, without bound. A reading of the code found that.
+A light member now takes the stamp of the queue's last batch, and keeps it if a flood then begins. By reading, it can so wait once for up to 30 ms for each new flooder.
 
 ## Not built
 

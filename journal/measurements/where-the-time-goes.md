@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Summary:** At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower now sets the rate.
+**Summary:** At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower then set the rate.
 
 [`check/time-table`](../../check/time-table) makes these tables from the replicas' own stamps and from `/proc`. The **limit** is the network's three hops to a majority and back, as the least transit times in the same run show them.
 It leaves nothing for computing. The phases are timed from the leader's cut of each block. Of seven machines, "half" is the fourth and "90%" the sixth. A cell with two figures is the median / p99 over blocks or batches, in ms.
@@ -13,7 +13,7 @@ A batch counts as reaching its gateway when its socket was last read, so its fir
 | Signed operations a second: offered; carried | 120,000 with details; all | 1,000,000; 540,000 | 1,000,000; 320,000 |
 | Members; accounts | 900; 3 million | 10,000; 10 million | 10,000; 10 million |
 | Machines | seven replicas on 32 cores | four on 32 cores | seven of 8 cores, each with its members' generator |
-| Worst site: limit; typical; slowest 1% | 115; 126; **136** | 115; 448; **10,991** | 116; 13,451; **34,538** |
+| The worst site's members: limit; typical; slowest 1% | 115; 126; **136** | 115; 448; **10,991** | 116; 13,451; **34,538** |
 | Times the limit, at the p99 | 1.2 | 96 | 300 |
 | A batch until its cut, above the limit, at the farthest gateway | 6.3 / 10.7 | 15 / 731 | 133 / 9,769 |
 | Has the block: half; 90%; last | 27 / 30; 37 / 41; 46 / 49 | 29 / 35; none; 39 / 44 | 39 / 88; 45 / 129; 65 / 177 |
@@ -26,7 +26,7 @@ A batch counts as reaching its gateway when its socket was last read, so its fir
 | Its threads waiting for a core; for the disk | 0.12; 0.28 | 1.76; 0.43 | 2.22; 0.49 |
 | The thread that applies the rules is busy | 50% | 65% | 30% |
 | Idle cores; stolen | 10.5 of 32; 1.3 | 7.4 of 32; 3.9 | 1.5 to 4.6 of 8; 0 to 1.9 |
-| Why the last were last | They are farther away. | The largest members wait for credit, and in the leader's queue. | The same. Among replicas, the two whose hosts stole most. |
+| Why the last were last | They are farther away. | The largest members wait for credit, and in the leader's queue. | The same. The two replicas whose hosts stole most were slowest to vote. |
 
 All these processors had AVX-512 IFMA. **The national runs had 10 million accounts, and not 250 million.** A lent machine has at most 8 cores and 32 GiB, which its generator and its checker had to share with the replica,
 since the tunnels between machines carry too few packets for a site's members. The seven machines' packets were up to 60,000 bytes, and their links were not capped, although the replicas were told of 1 Gbit/s.
@@ -34,13 +34,13 @@ since the tunnels between machines carry too few packets for a site's members. T
 ### The question for separate machines
 
 On one machine, 10,000 members waited 10 s at only 300,000 operations a second, while threads waited for cores twice as long as they ran. Is that the sharing of 32 cores, or the design?
-Seven machines of the national size can tell. **It was the design.** More load gave less:
+Seven machines of the national size can tell. **It was the design.** The rate stopped rising with cores idle, and then fell:
 
 | Offered a second | Carried | Worst p99, s | The rules' thread is busy | Idle cores of 8 |
 |--:|--:|--:|--:|---|
 | 300,000 | 292,000 | 3.6 | 44% | 2.0 to 3.2 |
 | 600,000 | 437,000 | 13.2 | 44% | 1.5 to 3.9 |
-| 800,000 | 457,000 | 11.8 | 52% | |
+| 800,000 | 457,000 | 11.8 | 52% | 2.2 to 3.4 |
 | 1,000,000 | 319,000 | 34.5 | 30% | 1.5 to 4.6 |
 
 The leader named its own executor as the bottleneck in half of the samples, and a follower that had fallen behind in the rest. So we changed [how it paces the pipeline](../decisions/deep-pipeline.md), and the members' send interval.
@@ -61,18 +61,20 @@ Draining that took 220 s, which is about 175,000 a second, and ended as the disk
 | The worst gateway's slowest 1% | 1,294 | 5,209 | 32,038 |
 | Has the block: half; 90%; last | 32 / 41; 44 / 58; 52 / 65 | 32 / 45; 43 / 58; 49 / 79 | 30 / 40; 41 / 53; 51 / 73 |
 | Has executed it | 44 / 64; 71 / 130; **246 / 381** | 54 / 86; 79 / 197; **142 / 361** | 43 / 86; 93 / 189; **145 / 364** |
+| Has synced it and voted | 47 / 68; 76 / 250; **999 / 2,133** | 56 / 91; 85 / 803; **273 / 1,715** | 45 / 91; 100 / 479; **391 / 1,414** |
 | Knows that it is final | 80 / 105; 101 / 135; 246 / 382 | 95 / 135; 105 / 197; 145 / 361 | 87 / 133; 103 / 189; 145 / 364 |
 | A replica's cores: computing; in the kernel | 1.94; 0.73 | 2.24; 0.72 | 2.14; 0.69 |
 | Its threads waiting for a core; for the disk | 2.30; 0.21 | 3.56; 0.18 | 3.18; 0.19 |
 | Idle cores of 8; stolen | 2.1 to 4.1; 0 to 2.0 | 1.8 to 3.3; 0.1 to 2.3 | 1.9 to 3.7; 0.2 to 2.0 |
 | The last to execute, and its stolen cores | replica 4, 1.5 | replica 4, 0.9 | replica 5, 0.9 |
 
-Each machine's generator took 0.8 cores, and its tunnel 0.4. A replica's memory peaked at 22.6 to 23.4 GiB. The first snapshot was being written in the first two columns.
+Each machine's generator took 0.8 to 1.0 cores, and its tunnel 0.4. A replica's memory peaked at 22.6 to 23.4 GiB. A snapshot was being written throughout, though less in the last column.
 
-**Now it is the tail.** Half of the replicas execute a block within about 15 to 25 ms of its arrival, but the last needs 100 to 200. In 13 of 14 samples the leader was waiting for such a follower, at 147,000 to 197,000 a second.
+**Here it is the tail,** which the earlier run at 600,000 had too. Half of the replicas execute a block within 12 to 23 ms of its arrival, but the last needs 100 to 200. In 13 of 14 samples the leader was waiting for such a follower, at 147,000 to 197,000 a second.
 
 To tell the size from the build, the same machines then ran both builds among 3 million accounts at 300,000 a second, once each. Every answer was right. The p99 at the seven sites was 7.1 to 10.9 s at `d2957aed`.
 At `ac32429b` it was 0.6 to 0.7 s at five sites, and 3.9 and 4.1 s at two whose hosts withheld 1.6 and 3.1 cores. One host withheld 3.9 in the old build's run. Two runs at 500,000 gave no whole result, and we gave the machines back.
+The rule for a follower that is behind [changed after all these runs](../decisions/deep-pipeline.md#the-options), and has not run on separate machines since.
 
 ## What stands in the way
 
