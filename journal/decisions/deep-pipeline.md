@@ -23,7 +23,7 @@ The national load is a million a second for 8 s, with `--one-site` and 3 million
 | Capacity from the serial thread's CPU time, up to 3 times the mean. A follower is behind that much later | 389; 460 | 12.4; 10.4 | 3.4; 4.5 | 173; 179 |
 | That, with five blocks in place of three, and 80 ms of slack in place of 40 | 530; 581 | 8.4; 2.2 | 0.7; 3.6 | 231; 212 |
 
-The host was also quietest in the last row, so it overstates the gain. Its two changes were not tried apart. The new build was slower with bare transfers in every row, which was a fault of its own.
+The host was also quietest in the last row, so it overstates the gain. Its two changes were not tried apart. The new build was slower with bare transfers in every row. The cause was not found.
 
 **We chose the second row's capacity always, and the rest only for a broad load.** A deeper pipeline delays every member by about 25 ms. That is worth paying if it ends a queue of seconds for a fifth of the payments, and not if it only lets a flood go faster.
 The number of members in the queue does not tell the two apart, since the fair queue lets all but a few dozen pass in both. The size of the batches does: by calculation, over half of the national load comes in batches of at most 512 even at a long send interval, and 3% of a flood.

@@ -17,6 +17,7 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 - [Short blocks and the table verifier](short-blocks-and-tables.md). Against `ce20f80f`, signed load and the others' wait beside a file are better, a million with references is worse in two runs of three, and the peak is unchanged.
 - [From the baseline to the floor, and to a million a second](speed.md). One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation.
 - [Where the last five milliseconds go, and whose the tail is](tail.md). Indexes are written and files freed a little at a time, freed memory is kept, the log writes over zeros, and senders write to their own sockets.
+- [The lanes' loop, the lean executor and the deeper pipeline, against 0.3.0](the-lane-loop-and-the-lean-executor.md). Signed offers take a follower 1.5 cores in place of 2.7, and 10,000 members at 300,000 a second wait 0.5 to 0.7 s in place of 12. Every latency target is still missed.
 - [The whole target on separate machines](the-whole-target.md). What seven machines with 8 cores and 32 GiB carry with 250 million accounts and 10,000 members, and how a killed or emptied replica comes back under that load.
 - [Where the tails of two million a second and of the daily peak come from](where-the-tails-come-from.md). Two million a second are over 90% of what the leader admits on one machine, so a few percent of CPU time decide between 250 ms and seconds, under 0.3.0 too. The daily peak waits for cores, and not for links or intervals.
-- [Where the time goes](where-the-time-goes.md). At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower now sets the rate.
+- [Where the time goes](where-the-time-goes.md). At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower then set the rate.
