@@ -4,7 +4,7 @@
 
 ## Three runs of each
 
-[The manual](../../docs/performance.md#the-figures) has the machine and the flags. All cases of `bf15cd4` ran, then all of `61f4444f`, three times over. The baseline ran once, after the first run of `bf15cd4`.
+[The manual](../../docs/performance.md#other-loads) has the machine and the flags. All cases of `bf15cd4` ran, then all of `61f4444f`, three times over. The baseline ran once, after the first run of `bf15cd4`.
 A † marks a run from which the host withheld 5% of the CPU time or more. Figures are in ms, or in cores.
 
 | Case | `0765bc3` | `bf15cd4` | `61f4444f` |
