@@ -18,3 +18,8 @@ The first two look like members that move during an overload, and whose repeats 
 For the third, the suspect is [the backoff that is held](../../decisions/send-interval.md) after its queue has gone.
 
 Until this is fixed, the sweep demands that exactly these three fail, where it demanded that none did. Its seeds, workloads and limits are the same. A fix redraws every seed, so it needs the whole sweep again.
+
+## Members that move
+
+The scenario in which every replica is starved allows a fifth of the members to move. On seed 6, of 20, there are 109 failovers. That may be the same fault, and `SCENARIO_SEED=6` repeats it in four seconds.
+The sweep of scenarios had no way to expect a failure, so it now has a list of them, which holds this one.
