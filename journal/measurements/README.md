@@ -20,4 +20,4 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 - [The lanes' loop, the lean executor and the deeper pipeline, against 0.3.0](the-lane-loop-and-the-lean-executor.md). Signed offers take a follower 1.5 cores in place of 2.7, and 10,000 members at 300,000 a second wait 0.5 to 0.7 s in place of 12. Every latency target is still missed.
 - [The whole target on separate machines](the-whole-target.md). What seven machines with 8 cores and 32 GiB carry with 250 million accounts and 10,000 members, and how a killed or emptied replica comes back under that load.
 - [Where the tails of two million a second and of the daily peak come from](where-the-tails-come-from.md). Two million a second are over 90% of what the leader admits on one machine, so a few percent of CPU time decide between 250 ms and seconds, under 0.3.0 too. The daily peak waits for cores, and not for links or intervals.
-- [Where the time goes](where-the-time-goes.md). At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower then set the rate.
+- [Where the time goes](where-the-time-goes.md). At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. One quiet machine now carries a million a second at 280 ms. On seven contended ones, with 250 million accounts, the slowest follower set a far lower rate.

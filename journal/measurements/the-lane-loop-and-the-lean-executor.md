@@ -24,3 +24,21 @@ No answer was wrong or missing. The runs are in their order, and steal is given 
 | Two million a second | p99 | 2,252 (7%), 8,571 (29%), 1,056 | 6,218 (20%), 193, 488 (6%) | 150 |
 
 [An earlier comparison](../decisions/deep-pipeline.md#the-options) had bare transfers about 15% slower with the lanes' loop and the lean executor. These runs do not show that, and its cause was not found.
+
+## Faults and floods
+
+Each of these ran once, at `1b5e5682`, which has the pipeline that was kept. Steal was at most 5%, and no answer was wrong or missing. The first six have the daily peak's load.
+
+| Case | Measured, ms | Target |
+|---|---|---|
+| A gateway is starved of CPU time: p99; longest wait | 223; 532 | 250; 600, which are met |
+| The leader goes silent: longest stall; longest wait | 293; 452 | 280; 420 |
+| A gateway goes silent: longest wait | 468 | 380 |
+| Three replicas are down: p99 | 250 | 210 |
+| 1% of packets are lost: p99 | 224 | 140 |
+| A replica is emptied: p99; longest wait | **3,576; 4,443** | 160; 400 |
+| A gateway of 10,000 members' cluster is killed: longest wait | 926 | 600 |
+| A file of 200,000: its time; the others' p99 | 239; 136 | 220; 135 |
+| Ten members flood: the others' p99 | 212 | 150 |
+
+The rebuild's run lasts a minute, so the shared disk's limit on writes may be part of its cause. That was not measured.

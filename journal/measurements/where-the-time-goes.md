@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Summary:** At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. That is partly mended, and the slowest follower then set the rate.
+**Summary:** At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. One quiet machine now carries a million a second at 280 ms. On seven contended ones, with 250 million accounts, the slowest follower set a far lower rate.
 
 [`check/time-table`](../../check/time-table) makes these tables from the replicas' own stamps and from `/proc`. The **limit** is the network's three hops to a majority and back, as the least transit times in the same run show them.
 It leaves nothing for computing. The phases are timed from the leader's cut of each block. Of seven machines, "half" is the fourth and "90%" the sixth. A cell with two figures is the median / p99 over blocks or batches, in ms.
@@ -48,7 +48,29 @@ The leader named its own executor as the bottleneck in half of the samples, and 
 The second question was how much of that idle time the leader's flow control could recover. Seven other machines could not tell: one was so slow that it took 300 ms for a block, and the runs overran their turns and gave no verdict.
 They did show that such a machine held all seven to 120,000 to 300,000 a second.
 
-## After the changes
+## After the changes, on one machine
+
+These ran at `1b5e5682` on a quiet EPYC with 32 cores and **no** IFMA, so they are not of the first table's machine. The national run has 10 million accounts, lasts 12 s, and keeps its data in memory, since four replicas write more than that disk sustains.
+
+| | Daily | National, one site |
+|---|---|---|
+| Signed operations a second: offered; carried | 120,000 with details; all | 1,000,000; all |
+| The worst site's members: limit; slowest 1% | 115; **133** | 115; **280** |
+| Times the limit | 1.2 | 2.4 |
+| A batch at the farthest gateway: typical; slowest 1% | 127; 132 | 148; 197 |
+| Of that, until its cut, above the limit | 6.1 / 9.8 | 9 / 35 |
+| Has the block: half; 90%; last | 27 / 29; 38 / 40; 47 / 49 | 29 / 36; none; 39 / 45 |
+| Has executed it | 30 / 32; 40 / 44; 49 / 52 | 47 / 78; none; 56 / 86 |
+| Has synced it and voted | 31 / 35; 42 / 47; 51 / 55 | 48 / 80; none; 57 / 88 |
+| Knows that it is final | 66 / 70; 71 / 76; 83 / 87 | 100 / 129; none; 112 / 138 |
+| A replica's cores: computing; in the kernel | 1.35; 0.55 | 4.89, with what stands in for members; 0.59 |
+| Its threads waiting for a core; for the disk | 0.98; 0.18 | 3.42; 0 |
+| Idle cores; stolen | 12.3; 0.1 | 5.5; 0.1 |
+| Why the last were last | They are farther away. | Likewise. |
+
+The machine is now busy under the national load, with 1.6 cores of each replica in the stages that check signatures and hash. By the difference between the members' wait and the gateway's, about 80 ms are spent in the send interval.
+
+## After the changes, on seven machines
 
 The third question is whether seven machines of 8 cores and 32 GiB now carry the national load with its 250 million accounts, and what binds if they do not. Four such replicas and their load fill one machine's cores and its disk.
 
