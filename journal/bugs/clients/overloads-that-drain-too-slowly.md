@@ -21,5 +21,5 @@ Until this is fixed, the sweep demands that exactly these three fail, where it d
 
 ## Members that move
 
-The scenario in which every replica is starved allows a fifth of the members to move. On seed 6, of 20, there are 109 failovers. That may be the same fault, and `SCENARIO_SEED=6` repeats it in four seconds.
-The sweep of scenarios had no way to expect a failure, so it now has a list of them, which holds this one.
+The scenario in which every replica is starved allows a fifth of the members to move. It fails on 7 of 20 seeds, with 109 failovers on seed 6. That may be the same fault, and `SCENARIO_SEED=6` repeats it in four seconds.
+The sweep of scenarios had no way to expect a failure, so it now has a list of them, which holds these.
