@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 import sys
+import textwrap
 import time
 import tomllib
 from dataclasses import dataclass, field
@@ -21,6 +22,10 @@ TALLY = re.compile(r"^ *Summary \[|^=+ .*\d+ (passed|failed)|^# pass \d|^\S+ \d+
 FAILURE = re.compile(r"^ *(FAIL|TIMEOUT|SIG[A-Z]+) \[|FAILED|^error|: error:|panicked at|NOT AS EXPECTED|^not ok")
 EXCERPT_LINES = 20
 EXCERPT_COLUMNS = 240
+# The closing lines say why steps failed in so few characters that they survive where only a run's end is kept.
+CAUSES_CHARACTERS = 1_200
+# The outside check names the broken rules after this line.
+VERDICT = "PROMISES BROKEN"
 
 
 class Kind(enum.Enum):
@@ -140,6 +145,8 @@ class Schedule:
         for step in self.failed:
             print(f"\n--- {step.name} FAILED. From {step.log}:", *excerpt(step.output()), sep="\n")
         print(f"\nThe run took {self.clock()} on {self.cores_total} cores.")
+        for step in self.failed:
+            print(textwrap.fill(f"{step.name}: {cause(step.output())}"[: CAUSES_CHARACTERS // len(self.failed)], 200))
         if self.failed:
             print(f"FAILED: {names(self.failed)}")
         if self.skipped:
@@ -151,13 +158,23 @@ def names(steps: list[Step]) -> str:
     return " ".join(step.name for step in steps)
 
 
+def failures(lines: list[str]) -> list[str]:
+    """The lines that name a failure, and each panic's message."""
+    pairs = zip(["", *lines], lines, strict=False)
+    return list(dict.fromkeys(line for before, line in pairs if FAILURE.search(line) or "panicked at" in before))
+
+
 def excerpt(lines: list[str]) -> list[str]:
-    """The first lines that name a failure, each panic with its message, and then the end of the output."""
+    """The first failures, and then the end of the output."""
     earlier, end = lines[:-EXCERPT_LINES], lines[-EXCERPT_LINES:]
-    pairs = zip(["", *earlier], earlier, strict=False)
-    failures = dict.fromkeys(line for before, line in pairs if FAILURE.search(line) or "panicked at" in before)
-    shown = [*list(failures)[: 2 * EXCERPT_LINES], "...", *end] if earlier else end
+    shown = [*failures(earlier)[: 2 * EXCERPT_LINES], "...", *end] if earlier else end
     return [line[:EXCERPT_COLUMNS] for line in shown]
+
+
+def cause(lines: list[str]) -> str:
+    """The outside check's verdict, or else the failures, or else the last lines."""
+    telling = lines[lines.index(VERDICT) :] if VERDICT in lines else failures(lines) or lines[-5:]
+    return " | ".join(" ".join(line.split()) for line in telling)
 
 
 def read_steps() -> dict[str, Step]:
