@@ -1,5 +1,6 @@
 """The driver against scripted links, for orders of events that real replicas seldom produce."""
 
+import math
 import queue
 import threading
 import time
@@ -8,10 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Any
 
+import grpc
 import pytest
 from cluster import PATIENCE_S
 
 from kestrel import driver, profile
+from kestrel.interrupts import Deadline
 from kestrel.route import Action
 from kestrel.v1.ledger_pb2 import BatchReply, SubmitRequest, SubmitResponse
 from kestrel.v1.operation_pb2 import Answer, Request
@@ -78,3 +81,27 @@ def test_neither_a_reply_on_a_cancelled_stream_nor_its_end_counts(
 
         link.responses.put(answer(link.batch_ids[1], height=6))
         assert call.result() == [Answer(height=6)]
+
+
+def test_a_read_in_its_grace_leaves_a_replica_whose_link_has_just_closed(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(driver, "Link", Link)
+    monkeypatch.setattr(driver, "DOUBT_AFTER_S", 0)
+    cluster = profile.Profile(b"", "", (profile.Replica("", b""),))
+    with closing(driver.Driver(cluster, "", None)) as client:
+        [replica] = client._route.replicas
+        until(replica.is_usable)
+
+        class Attempt:
+            """The link closes between the end of a wait and the reader's next look."""
+
+            def exception(self, _: float) -> None:
+                client._hang_up(replica)
+                replica.close(time.monotonic(), "unreachable")
+                raise grpc.FutureTimeoutError
+
+        attempt: Any = Attempt()
+        # The lock keeps the driver from dialling again meanwhile.
+        with client._lock:
+            assert not client._wait_for(replica, attempt, Deadline(PATIENCE_S), math.inf)

@@ -360,7 +360,9 @@ class Driver:
             except grpc.FutureTimeoutError:
                 with self._lock:
                     now = time.monotonic()
-                    has_grace = now < grace_end and replica.trouble != NOT_SERVING
+                    # A closed link has ended the attempt, although gRPC may not have said so yet.
+                    may_answer = replica.stream is Stream.OPEN and replica.trouble != NOT_SERVING
+                    has_grace = now < grace_end and may_answer
                     is_gone = not replica.is_usable() and not has_grace
                     if self._is_closed or is_gone or deadline.at <= now:
                         return False
