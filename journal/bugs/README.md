@@ -139,6 +139,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
+| [A Python client's read raised `KeyError` when its replica's link closed](clients/read-pings-a-closed-link.md) | fixed |
 | [A refused name became too old](clients/refused-name-past-retention.md) | fixed |
 | [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
 | [A retired logbook called a name refused that its copy had paid](clients/retirement-hides-that-a-refused-name-was-paid.md) | fixed |
@@ -693,6 +694,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T18: the storm's judge rejected true errors after a recovery](tests/T18-judge-rejects-a-void-token.md) | fixed |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [T20: a member's address became known only after its first answer](tests/T20-address-known-too-late.md) | fixed |
+| [T21: the storm forbade a restart that the runbook describes](tests/T21-storm-forbids-a-documented-restart.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 | [A case assumed that packs are written in order](tests/case-assumed-an-order-of-packs.md) | fixed |
 | [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
