@@ -30,3 +30,18 @@ A failed report now ends with the broken rules and their first evidence, a crash
 ## Test
 
 `check/tests/test_storm_logs.py` demands that the rule objects to each of the seven other reasons after the worst round, and to these two with right clocks, with too few reboots, or two rounds late.
+
+## Runs
+
+All used the program of `aebb9ef3`, on a machine with a load average of 100 to 380. Most were more starved than CI's run, going by their timeouts.
+
+| Command | Before | With this fix and [the Python client's](../clients/read-pings-a-closed-link.md) |
+|---|---|---|
+| The step `outside-storm` | 2 of 16 failed, one for each cause | 0 of 51 |
+| `outside-upgrade` | | 0 of 7 |
+| `outside-faults`, `outside-spread` and `outside-rotations` | | 0 of 4 |
+| Storms of only reboots, lost disks, partitions and wrong clocks | | 0 of 6 |
+
+No replica restarted itself in the 51, so this cause is rare, and a third is not ruled out. Three did in the last row, for want of a witness, and the new rule excused them. Two of those came from a scripted fault that reboots all six peers.
+
+The 109 `INTERNAL` errors in CI's report were a false lead. In the three records that were searched, every such error said "Internal error from Core", which comes from gRPC's Python library and not from a replica.
