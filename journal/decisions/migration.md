@@ -37,6 +37,17 @@ or the operator's word for a majority, or else every replica. Each new log is th
 - **The migration block records its two free values,** the floor and the confirmed date, in its salt. So an audit repeats the step from the blocks alone.
 - **Elapsed time starts at the last header's date.** Each hold then keeps its expiry as a number, and no row is converted.
 
+## What later changes must keep
+
+| If you change | Then |
+|---|---|
+| the ledger's rows or digest | Keep `Import` working. Nothing in `crates/format1/src/ledger` changes. |
+| the format of the log or of snapshots | Nothing is needed, since the migration writes both through the store. |
+| the bytes of a block or a batch, or a leaf | Old blocks stay in every history. `Block::open` must read them as before under rules version 1, and their leaves must not change. |
+| the files of the history or of a backup | These still have the formats of 0.1.0, and a migration leaves them in place. Go on reading them, or convert them in `migrate/apply.rs`. |
+
+[A script](../../crates/cli/tests/migrate/fixtures/make.py) makes the tests' clusters and backups, given the program of 0.1.0.
+
 ## Measurements
 
 One run each on four cores of a machine whose load average was about 60, with 3 million accounts, 900 members and seven replicas that were killed at 20,000 transfers a second.
