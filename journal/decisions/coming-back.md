@@ -67,6 +67,16 @@ By these rates a rebuild takes about 75 s: 3 for the genesis, 25 for a new seal 
 
 The archiver took 7.3 million transfers among 3 million accounts in 5.9 s, its first snapshot included. That is 1.2 million a second, and nearly all of the gain is that of the keyed sums. Keeping freed memory gave at most a tenth.
 
+## Sizes by the number of accounts
+
+The manual's 128 bytes of memory and 130 bytes of disk for each account come from these figures. Up to five snapshots exist at once.
+
+| Accounts | Give it | Idle | Under load | Peak of a restart | Peak of `init` | One snapshot | Loading it on 4 cores |
+|---|---|---|---|---|---|---|---|
+| 30 million | 4 GiB | 2.3 GiB | 2.5 GiB | 2.5 GiB | 2.7 GiB | 0.3 GB | 2 s |
+| 100 million | 12 GiB | 7.5 GiB | 8.3 GiB | 7.9 GiB | 9.0 GiB | 1.1 GB | 4 to 6 s |
+| 250 million | 30 GiB | 18.7 GiB | 21.9 GiB | 21.1 GiB | 22.5 GiB, extrapolated | 2.7 GB | 9 to 22 s, on 8 cores |
+
 ## Seven large ledgers on one machine
 
 These are single runs at 1,000,000 transfers a second, of `14e4468f` or of a test build soon after it. Those on the busy machine had real-time priority.
