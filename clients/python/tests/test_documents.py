@@ -29,6 +29,7 @@ DOCUMENTS = [
 ]
 DOCUMENTS += [ROOT / "docs/notices.md", ROOT / "docs/first-payment.md"]
 DOCUMENTS += [ROOT / "docs/returns.md", ROOT / "docs/files.md", ROOT / "docs/files-parties.md"]
+DOCUMENTS += [ROOT / "docs/sequence-numbers.md", Path(__file__).with_name("outputs.md")]
 BLOCK = re.compile(r"^(<!-- not run.*\n)?```(\w+)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_AN_EXAMPLE = re.compile(r"(--|kestrel) dev\b|pip install|cargo (test|build)|kestrel-lab|\.ci/")
 VARYING = re.compile(
