@@ -51,3 +51,4 @@ The roofline of a sweep is about 5 ns an entry, for two checksums and two copies
 - A whole rebuild goes through the pending tables, so it writes as much as the ledger's life did: about half an hour or more at 6.5 billion ids (calculated). Merging the segments' sorted tables directly would write each entry once.
 - The sweep and its sync run on the history's thread. The slowest append was 30 to 37 ms here, seals included.
 - The skip indexes still hold every id.
+- While the index loads, a gateway takes some 2,000 ids at a time, and sends the clients of any more to another.
