@@ -206,7 +206,7 @@ def test_a_day_between_two_banks(tmp_path: Path) -> None:
             assert balance(tmp_path, 201) == FUNDS + 100 * (sum(range(PAYMENTS + 1)) - PAYMENTS + 1)
 
 
-def test_the_manual_shows_the_hub_that_ran() -> None:
+def test_the_manual_links_to_the_hub_that_ran() -> None:
     hub = (ROOT / "clients/hub/Hub.java").read_text()
-    assert f"```java\n{hub}```" in (ROOT / "docs/connector.md").read_text() and len(hub.splitlines()) <= 40
+    assert "(../clients/hub/Hub.java)" in (ROOT / "docs/connector.md").read_text() and len(hub.splitlines()) <= 40
     assert len((ROOT / "docs/first-payment.md").read_text().split()) <= 1500

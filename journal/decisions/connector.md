@@ -45,9 +45,24 @@ Server-sent events need no parser, and carry a cursor with each message. An offe
 - One thread wrote a reader's messages, at 137 µs each. At 20,000 a second the reader fell 4 s behind within 6 s.
 - Gathering details into maps looked like most of the work of reading a message. Without them a payment costs its payer 283 µs, where it had cost 287 µs in another run, so the gain is within the noise. The new writer stays because it bounds each transaction's details. It gave the same bytes as the old for 1,245 random transactions.
 
+## Speed
+
+`check/connector/time-it` runs two connectors and two hubs, with one payment in each request. A payment is two messages in and four out. These are single runs of a build without link-time optimisation,
+on 16 shared cores of Zen 5 that also ran three replicas and the hubs, with up to 16% of steal. So they are lower bounds.
+
+| | Payments a second | An offer's answer, p50 | p99 | CPU a payment, at the payer and at the payee |
+|---|---|---|---|---|
+| The Rust client, with no connector | 20,000 | 9 ms | 27 ms | |
+| JSON | 20,000 | 17 ms | 325 ms | 131 and 147 µs |
+| pacs.008 and pacs.002 | 10,000 | 31 ms | 143 ms | 283 and 222 µs |
+
+At 15,000 ISO 20022 payments a second it fell behind there. At 50 a second, JSON took under 1 ms longer than the Rust client. One request of 10,000 payments takes 0.5 s in JSON, and 1.8 s as a pacs.008 of 9 MB.
+
+On `kestrel dev --wan`, a pacs.008's two trips through the ledger take 177 ms, and JSON's one takes 88 ms.
+
 ## What each change gained
 
-Each figure is from one run on a busy machine, as are [those of the manual](../../docs/connector.md#speed).
+Each figure is from one run on a busy machine, as are those above.
 
 | Change | Before | After |
 |---|---|---|
