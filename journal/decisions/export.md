@@ -33,6 +33,7 @@ A `release` has no amount, and an `accepted` no details, since their blocks have
 
 One run of `docs/figures/export`, on 16 cores of a busy machine with AVX-512: it followed 3,592,744 operations at 119,641 a second and wrote as many rows, 194 ms behind at the 99th percentile, with 4.5 µs of CPU a row. The host's steal was not recorded.
 That is half a core at the peak. A second export caught up at 248,000 rows a second beside it. No bottleneck was sought, since that is twice the need.
+The median delay was 120 ms, a row was 700 bytes of JSON, and the export took 144 MiB. The run lasted 30 s, with three voters and no LTO. How fast PostgreSQL takes the rows was not timed.
 
 ## What went wrong
 

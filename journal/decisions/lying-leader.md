@@ -26,6 +26,9 @@ Ending an offer three minutes early is no more than a stolen leader can do by dr
 
 An honest leader applies the same bucket to itself, with 10 s. Otherwise a stolen follower could have had each honest leader refused in turn. That also makes it give back what a thief has claimed.
 
+The bucket allows 1% beyond what the dates show. An honest leader follows a peer's report of the date by at most 5 s.
+A voter that has seen four clocks agree on a later date accepts blocks up to that date, until the ledger has run for five minutes after their correction. A restart makes it forget that date.
+
 ## What we got wrong
 
 - The rule that lets replicas overrule clocks which step by over a day could be started by one liar, who reported both the false date and the one clock that must back it. A later date now needs the log's support.
