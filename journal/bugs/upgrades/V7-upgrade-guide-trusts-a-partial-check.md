@@ -12,7 +12,7 @@ A replica that was rebuilt under a retention, or that has a gap, can only hash t
 
 ## Fix
 
-[The guide](../../../docs/runbooks.md#upgrading) now spares the others only if that replica's log does not say `only hashed`.
+[The guide](../../../docs/versions.md#upgrading) now spares the others only if that replica's log does not say `only hashed`.
 
 ## Test
 

@@ -50,7 +50,7 @@ For the spared blocks, see `a_wrong_verdict_is_noticed_in_the_oldest_block_where
 ## Cost
 
 Each start hashes its own program. **The first start after every change of build takes time in proportion to the history**: it executes all that the last build added, and reads the rest, before the replica serves.
-It took 0.32 s for 1.5 million transfers on a tiny ledger, which at 60,000 a second is at best nine hours for each month. It has not been measured at full size. The replicas hold the same blocks, so the [upgrade guide](../../../docs/runbooks.md#upgrading) says how to check on one and spare the others.
+It took 0.32 s for 1.5 million transfers on a tiny ledger, which at 60,000 a second is at best nine hours for each month. It has not been measured at full size. The replicas hold the same blocks, so the [upgrade guide](../../../docs/versions.md#upgrading) says how to check on one and spare the others.
 The data directory holds five more snapshots, and a sixth while it is copied. Under a retention, a whole snapshot is written four times in each retention period, and the first start of a build
 now executes most of the history that it used only to hash.
 
