@@ -1,7 +1,7 @@
 # Verdict: holds (Y2)
 """Replicas that refuse every member say that members should be sent to them.
 
-Promised (docs/runbooks.md, Watching): `/readyz` says that "members should be sent here", and the alerts tell of a
+Promised (docs/reference.md, Watching): `/readyz` says that "members should be sent here", and the alerts tell of a
 stall and of a replica that serves no members. Those rest on the metric `kestrel_serving`.
 
 What happens: after `kestrel recover --closed` or a restore, a replica that is still closed answers `/readyz` with 200,

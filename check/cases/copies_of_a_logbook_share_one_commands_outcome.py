@@ -2,7 +2,7 @@
 """A standby's logbook passes its check, and its disk is slow to sync the new name. Meanwhile the active copy sends an
 equal command, which suspends a member, and the member is resumed.
 
-Promised (docs/integrating.md): a logbook "refuses to go on ... if the ledger has recorded a payment that the file
+Promised (docs/sequence-numbers.md): a logbook "refuses to go on ... if the ledger has recorded a payment that the file
 lacks". What happens: the standby's suspension passes for a repeat. It is told settled, and the member goes on paying.
 With --control the active copy acts before the standby's check.
 """

@@ -1,10 +1,10 @@
 # Verdict: holds (clients)
 """The operator's daily key freezes accounts through a logbook. One command is refused, and a recovery loses them all.
 
-docs/integrating.md: "After a recovery or a restore, send the lost payments again by their names". P29: an error that is
-not retryable is true. What happens: the logbook fills the refused number with a transfer, which that key may not send.
-So the sound commands in the same batch are `Forbidden` on every run, and the accounts stay unfrozen. With --control
-nothing is refused.
+docs/sequence-numbers.md: "After a recovery or a restore, send the lost payments again by their names". P29: an error
+that is not retryable is true. What happens: the logbook fills the refused number with a transfer, which that key may
+not send. So the sound commands in the same batch are `Forbidden` on every run, and the accounts stay unfrozen. With
+--control nothing is refused.
 """
 
 import shutil

@@ -1,8 +1,8 @@
 # Verdict: holds (known)
 """A recovery loses the payments of a logbook, whose program starts again.
 
-Promised (docs/integrating.md): each lost name is `Recovered` once, even across restarts, and is then paid once. A name
-that was kept, and one that is new, are not reported.
+Promised (docs/sequence-numbers.md): each lost name is `Recovered` once, even across restarts, and is then paid once. A
+name that was kept, and one that is new, are not reported.
 """
 
 import shutil

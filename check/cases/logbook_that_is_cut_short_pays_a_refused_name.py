@@ -2,8 +2,8 @@
 """A logbook's name is refused, and the invoice is paid under an id of its own. A recovery loses both, and the file
 loses its last line, which is the refusal.
 
-Promised (docs/integrating.md): a name "stays refused even if a recovery loses the refusal". What happens: the program
-starts again, and pays the invoice twice. With --control the file is whole.
+Promised (docs/sequence-numbers.md): a name "stays refused even if a recovery loses the refusal". What happens: the
+program starts again, and pays the invoice twice. With --control the file is whole.
 """
 
 import shutil

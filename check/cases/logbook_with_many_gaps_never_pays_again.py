@@ -1,10 +1,10 @@
 # Verdict: holds (clients)
 """On a ledger whose oldest history is past retention, a recovery loses a logbook's names, of which half were refused.
 
-The member first sends the lost payments again, then the refused names, and then a new name. docs/integrating.md: "send
-the lost payments again by their names", and the logbook "fills their numbers". P25: `too old` is said only below the
-floor. What happens: with over 1,024 ranges the logbook sends a `since` of 0. So every unpaid name is too old, and so is
-every transfer that would fill a gap. The logbook never pays again. With --control there are fewer gaps.
+The member first sends the lost payments again, then the refused names, and then a new name. docs/sequence-numbers.md:
+"send the lost payments again by their names", and the logbook "fills their numbers". P25: `too old` is said only below
+the floor. What happens: with over 1,024 ranges the logbook sends a `since` of 0. So every unpaid name is too old, and
+so is every transfer that would fill a gap. The logbook never pays again. With --control there are fewer gaps.
 """
 
 import shutil

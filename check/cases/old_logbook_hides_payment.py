@@ -1,9 +1,9 @@
 # Verdict: holds (W3)
 """A member's machine goes back to an older copy of its logbook while a payment is in flight.
 
-Promised (docs/integrating.md): a logbook gives a name "the same number ever after", and refuses to open if the ledger
-has seen numbers that it has not.
-What happens: an equal payment under another name gets the same number. Both are told "settled", and one is made.
+Promised (docs/sequence-numbers.md): a logbook gives a name "the same number ever after", and refuses to open if the
+ledger has seen numbers that it has not. What happens: an equal payment under another name gets the same number. Both
+are told "settled", and one is made.
 """
 
 import shutil

@@ -1,8 +1,8 @@
 # Verdict: holds (B3)
 """A payment that is on its way during a recovery waits until its deadline, if the new timeline has a smaller name.
 
-Promised (docs/integrating.md): "The cluster refuses a payment that a recovery has overtaken, and the logbook sends it
-again once it is bound."
+Promised (docs/sequence-numbers.md): "The cluster refuses a payment that a recovery has overtaken, and the logbook sends
+it again once it is bound."
 
 What happens: every replica takes a greater name for that of a timeline which it has yet to enter, and says "try
 another". So the logbook never looks again. A second recovery from a disk that the first left out draws a smaller name

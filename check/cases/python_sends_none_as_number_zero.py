@@ -1,7 +1,7 @@
 # Verdict: holds (A1)
 """The Python client sends a request whose sequence number is `None` under number 0.
 
-Promised (docs/integrating.md): "Every request has a number", and "settled" is final.
+Promised (docs/sequence-numbers.md): "Every request has a number", and "settled" is final.
 
 What happens: protobuf reads `None` as a field that is not set, and so as zero. An application that takes its numbers
 from a database, and meets two equal payments whose rows have none, is told "settled" of both. One is made.

@@ -1,7 +1,7 @@
 # Verdict: holds (lost-refusal)
 """A command that names its timeline is waiting when a recovery comes, and the recovery keeps its payment.
 
-Promised (docs/integrating.md): only `conflict` and `retired` rule out that a payment has settled.
+Promised (problem.proto): only `conflict` and `retired` rule out that a payment has settled.
 What happened: the command sent the request again by itself, was told `recovered`, and said that nothing was recorded.
 Its user had made no earlier attempt, and so had no reason to look the number up before paying under another.
 """

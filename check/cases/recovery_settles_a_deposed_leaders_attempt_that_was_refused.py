@@ -2,7 +2,7 @@
 """K19. A leader that has lost its followers orders a payment, and dies. The others refuse the member's second attempt.
 
 Their disks are lost, and the operator recovers. Nobody sends the payment again.
-Promised (docs/integrating.md): a refusal is final, so the member may replace the payment.
+Promised (docs/payment-ids.md): a refusal is final, so the member may replace the payment.
 What happens: the dead leader's log is the best, and its attempt settles. With --control there was no first attempt.
 """
 

@@ -1,7 +1,7 @@
 # Verdict: holds (found)
 """A logbook's name is refused, and the floor passes that block. The application starts again from its first name.
 
-Promised (docs/integrating.md, P138): the logbook syncs a refusal, and "The name then stays refused". What happens:
+Promised (docs/sequence-numbers.md, P138): the logbook syncs a refusal, and "The name then stays refused". What happens:
 it is `TooOld`, which means that it may have settled, although the file holds the refusal.
 The control keeps the history.
 """

@@ -1,8 +1,9 @@
 # Verdict: holds (found)
 """The operator retires an open logbook's client number. A new name fails as unknown, and the program starts again.
 
-Promised (docs/integrating.md, N15): any name that the logbook did not hold by then is "never *retired*". What happens:
-the failed attempt wrote the name down, and the next run is told `Retired`. The control does not open the file again.
+Promised (docs/sequence-numbers.md, N15): any name that the logbook did not hold by then is "never *retired*". What
+happens: the failed attempt wrote the name down, and the next run is told `Retired`. The control does not open the file
+again.
 """
 
 from files_kit import CONTROL, Office, verdict

@@ -1,7 +1,7 @@
 # Verdict: holds (lost-refusal)
 """A program replays its logbook from the start, after a recovery has lost a refusal and the payment that replaced it.
 
-Promised (docs/integrating.md): submitting a name again is safe.
+Promised (docs/sequence-numbers.md): submitting a name again is safe.
 What happens: a logbook keeps no answers, so it sends the refused name in the new timeline. Both names settle.
 """
 

@@ -1,8 +1,8 @@
 # Verdict: holds (J2)
 """After a recovery, an open logbook of a retired client number is told `Invalid` of a payment that has settled.
 
-Promised (docs/integrating.md): once its client number is retired, "a logbook still gets the answers for the names that
-it holds".
+Promised (docs/sequence-numbers.md): once its client number is retired, "a logbook still gets the answers for the names
+that it holds".
 
 What happens: a retired number is told no timeline, so the logbook looks up its anchor, which was kept. It goes on
 naming the timeline that has ended, and every payment is refused until the file is opened again.

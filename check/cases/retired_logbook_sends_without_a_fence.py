@@ -1,7 +1,7 @@
 # Verdict: holds (B1)
 """A logbook whose client number is retired names no timeline, so a payment on its way during a recovery is made twice.
 
-Promised (docs/integrating.md): "The cluster refuses a payment that a recovery has overtaken."
+Promised (docs/sequence-numbers.md): "The cluster refuses a payment that a recovery has overtaken."
 
 What happens: the logbook drops its fence as soon as it learns of the retirement. The recovery loses the retirement and
 the binding of the payment's name. The standby gives that name another number, and pays it. The first payment then

@@ -1,7 +1,7 @@
 # Verdict: holds (found)
 """A member on a line of 128 kbit/s reads a large page of its feed. Its gateway then hangs, and it reads a balance.
 
-Promised (docs/integrating.md): a client leaves a replica that is silent. What happens: the balance waits twice as long
+Promised (ledger.proto): a client leaves a replica that is silent. What happens: the balance waits twice as long
 as the page took. With --control no page is read first.
 """
 

@@ -1,7 +1,7 @@
 # Verdict: holds (found)
 """A member with a line of 128 kbit/s pays 1,024 names through Python's logbook. That is 90 KB, or 6 s of the line.
 
-Promised (docs/integrating.md, P72, P36): a client never moves "because a reply is slow", and a healthy ledger settles.
+Promised (ledger.proto, P72, P36): a client never moves "because a reply is slow", and a healthy ledger settles.
 What happens: the client calls each replica silent while its own batch is still leaving, and sends it to the next. So it
 fills the line for its whole deadline, and nothing is paid. The control sends 16 names at a time over the same line.
 """

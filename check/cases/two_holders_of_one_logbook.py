@@ -2,7 +2,7 @@
 """Two holders of one logbook go unnoticed.
 
 Promised: a logbook "gives that name the same number ever after. A client number belongs to one file for ever"
-(docs/integrating.md).
+(docs/sequence-numbers.md).
 
 What happens:
 - copy: a standby opens a copy that is up to date. Its claim is the same as the original's, so both go on. Two invoices

@@ -1,7 +1,7 @@
 # Verdict: holds (upgrade-check)
 """A replica that is checking its history after an upgrade looks dead, and each restart begins the check again.
 
-Promised (docs/runbooks.md, "Watching"): `/healthz` says that "the process works: restart it if not". The first start
+Promised (docs/reference.md, "Watching"): `/healthz` says that "the process works: restart it if not". The first start
 of another build "can take hours or days".
 
 What happens: the admin port is opened only after the check, so `/healthz` is refused throughout, and the check keeps
