@@ -29,6 +29,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the end of rules 2](end-of-rules-2.md). The release before this one is now 0.3.0, and [rules 2 end by themselves](../../decisions/end-of-rules-2.md). Cases were ported where their promise stands, and deleted where they needed a running replica or command of 0.2.0 beside this release.
 - [Tests that changed with epochs](epochs.md). The log's pinned digest changed, and two simulator or ledger fixtures learnt of epochs. No older fault test's limits or seeds changed.
 - [Equal proposals became one request](equal-orders.md).
+- [Tests that changed with the shorter manual](examples-of-the-manual.md). The manual links to its long examples and abridges their output. CI still runs each, and `clients/python/tests/outputs.md` pins the whole output.
 - [The rival executors' test of openings](executors-openings.md). `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
 - [Tests that changed with the fixes for fast and corrected clocks](fast-and-corrected-clocks.md). Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reader found them as strict, but the new family loose: it has no upgrades and few other faults.
 - [Tests that changed when logbooks began to fill lost refusals](filled-refusals.md). Two tests demanded that nothing be sent for a refused name after a recovery. They now demand exactly one transfer of zero.
