@@ -22,7 +22,10 @@ impl<D: Disk> HistoryReader<D> {
     pub fn bytes_per_day(&self, now: Timestamp) -> Option<u64> {
         let id_bytes = self.shared.id_index.read().stored_bytes();
         let catalog = self.shared.catalog.read();
-        let began = catalog.segments_from(Height(0)).next()?.summary.first_time;
+        // A new ledger's blocks are dated zero until its clocks agree.
+        let is_dated = |time: &Timestamp| *time > Timestamp(0);
+        let began =
+            catalog.segments_from(Height(0)).map(|it| it.summary.first_time).find(is_dated)?;
         let start = Timestamp(now.0.saturating_sub(DAY_US)).max(began);
         let span_us = now.0.saturating_sub(start.0);
         if span_us < SPAN_US_MIN || 100 * catalog.missing_blocks() > catalog.held_blocks() {
