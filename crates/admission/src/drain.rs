@@ -4,7 +4,8 @@
 //! far more than becomes final within its callers' timeouts, and their retries would keep that queue full. So once
 //! a batch has been late, its member is held to what has really drained in [`WAIT_MAX`] (Little's law).
 //!
-//! Only time in which blocks become final counts. An outage makes every batch late, and says nothing of a queue.
+//! Only time in which blocks become final and the gateway serves counts. An outage or the gateway's own catch-up makes
+//! every batch late, and says nothing of a queue.
 
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 /// The rest of a longer pause between two final blocks is an outage, or idleness.
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-/// A clock that runs while blocks become final.
+/// A clock that runs while blocks become final and the gateway serves.
 #[derive(Default)]
 pub(crate) struct Progress {
     elapsed: Duration,
@@ -27,8 +28,10 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub(crate) fn on_final_block(&mut self, now: Duration) {
-        self.elapsed += now.saturating_sub(self.final_at).min(PAUSE_MAX);
+    pub(crate) fn on_final_block(&mut self, now: Duration, is_serving: bool) {
+        if is_serving {
+            self.elapsed += now.saturating_sub(self.final_at).min(PAUSE_MAX);
+        }
         self.final_at = self.final_at.max(now);
     }
 
@@ -90,7 +93,15 @@ mod tests {
     #[test]
     fn an_outage_makes_no_batch_late() {
         let mut progress = Progress::default();
-        progress.on_final_block(600 * SECOND);
+        progress.on_final_block(600 * SECOND, true);
         assert!(progress.elapsed() < WAIT_MAX / 2);
+    }
+
+    #[test]
+    fn a_catch_up_makes_no_batch_late() {
+        let mut progress = Progress::default();
+        (1..=50).for_each(|tenth| progress.on_final_block(tenth * SECOND / 10, false));
+        progress.on_final_block(51 * SECOND / 10, true);
+        assert_eq!(progress.elapsed(), SECOND / 10);
     }
 }

@@ -1,7 +1,8 @@
 //! Whether this gateway is so short of CPU time that its members would be answered sooner elsewhere.
 //!
 //! It is if its process keeps being stopped, as under a quota, if its executor is left far behind, or if the
-//! replica's own thread is stuck while streams are served. None of that counts while its peers lag too: members that moved then would only add their repeats to the overload.
+//! replica's own thread is stuck while streams are served. None of that counts while its peers lag too: members that
+//! moved then would only add their repeats to the overload.
 
 use std::time::Duration;
 
@@ -38,7 +39,9 @@ impl Starvation {
             (self.stalls, self.stall_ended_at) = (stalls, status.at);
         }
         let is_stalling = status.at < self.stall_ended_at + STALL && is_alone(self.stalls, status);
-        let is_behind = status.holds_batches && status.execute_wait > EXECUTE_WAIT_MAX;
+        // A member that leaves repeats its batches, which then go through the leader's queue again.
+        let queue = status.admission.map_or(Duration::ZERO, |it| it.queue_delay);
+        let is_behind = status.holds_batches && status.execute_wait > EXECUTE_WAIT_MAX + queue;
         if is_stalling || is_behind && do_most_peers_keep(PEER_LAG_MAX, status) {
             self.until = status.at + HELD_FOR;
         }

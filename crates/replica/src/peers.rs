@@ -61,6 +61,8 @@ pub(crate) struct Peers {
     silence: Duration,
     /// See [`Self::stretch`].
     stretch: Duration,
+    /// When this replica's own last stall ended.
+    resumed_at: Duration,
     /// Since when the peers have been [parted](crate::leader::are_others_parted) from each other.
     parted_since: Option<Duration>,
     heartbeat_interval: Duration,
@@ -154,6 +156,7 @@ impl Peers {
             generations,
             silence,
             stretch: Duration::ZERO,
+            resumed_at: Duration::ZERO,
             parted_since: None,
             heartbeat_interval,
             margins,
@@ -400,6 +403,19 @@ impl Peers {
     pub(crate) fn is_suspected(&self, id: ReplicaId, now: Duration) -> bool {
         let heard = self.peers[id].heard.as_ref();
         heard.is_none_or(|(_, at)| self.suspected_from(id, *at + self.heartbeat_interval) <= now)
+    }
+
+    /// The same, counting only the silence since this replica's own last stall, which the peer may have shared.
+    pub(crate) fn is_seen_silent(&self, id: ReplicaId, now: Duration) -> bool {
+        self.is_suspected(id, now)
+            && self.suspected_from(id, self.resumed_at + self.heartbeat_interval) <= now
+    }
+
+    /// Takes note of how late this replica's own heartbeat is.
+    pub(crate) fn note_lateness(&mut self, lateness: Duration, now: Duration) {
+        if lateness >= STALL {
+            self.resumed_at = now;
+        }
     }
 
     /// Whether its process keeps being stopped, each time too briefly to be suspected.

@@ -37,7 +37,7 @@ impl Replica {
         let is_starved = |id| peers.keeps_stalling(id) && self.health.lag() <= PROMPT_LAG_MAX;
         let serves = |gateway| match peers.live_heartbeat(gateway, now) {
             Some(heartbeat) => {
-                heartbeat.is_serving && !peers.is_suspected(gateway, now) && !is_starved(gateway)
+                heartbeat.is_serving && !peers.is_seen_silent(gateway, now) && !is_starved(gateway)
             }
             None => gateway == id && serving,
         };
