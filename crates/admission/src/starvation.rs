@@ -14,6 +14,11 @@ const STALL: Duration = Duration::from_millis(60);
 const STALLS_IN_A_ROW: u32 = 3;
 /// The leader waits for an executor that is a fifth as far behind, unless that is much slower than the others.
 const EXECUTE_WAIT_MAX: Duration = Duration::from_millis(160);
+/// With a longer queue at the leader the cluster is overloaded. An executor then falls behind for serving its members
+/// alone, and the repeats of those that left would put the next gateway behind.
+const QUEUE_MAX: Duration = Duration::from_millis(100);
+/// The time that an executor is given to catch up after that.
+const RECOVERY: Duration = Duration::from_secs(1);
 /// A peer that lags by more than this is short of time itself.
 const PEER_LAG_MAX: Duration = Duration::from_millis(12);
 /// Peers' word on a stall that they shared comes a stall later. So at first a far smaller lag shows that.
@@ -28,6 +33,7 @@ pub(crate) struct Starvation {
     stall_ended_at: Duration,
     /// When a stream first found that the newest status was a stall old.
     found_stale_at: Option<Duration>,
+    overloaded_until: Duration,
     until: Duration,
 }
 
@@ -39,9 +45,12 @@ impl Starvation {
             (self.stalls, self.stall_ended_at) = (stalls, status.at);
         }
         let is_stalling = status.at < self.stall_ended_at + STALL && is_alone(self.stalls, status);
-        // A member that leaves repeats its batches, which then go through the leader's queue again.
-        let queue = status.admission.map_or(Duration::ZERO, |it| it.queue_delay);
-        let is_behind = status.holds_batches && status.execute_wait > EXECUTE_WAIT_MAX + queue;
+        if status.admission.is_some_and(|it| it.queue_delay > QUEUE_MAX) {
+            self.overloaded_until = status.at + RECOVERY;
+        }
+        let is_behind = status.holds_batches
+            && status.execute_wait > EXECUTE_WAIT_MAX
+            && status.at >= self.overloaded_until;
         if is_stalling || is_behind && do_most_peers_keep(PEER_LAG_MAX, status) {
             self.until = status.at + HELD_FOR;
         }

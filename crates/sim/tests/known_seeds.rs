@@ -23,10 +23,10 @@ fn the_rest_of_sixteen_hundred_overloads_recover() {
     assert_eq!(failures(&Vec::from_iter(40..1600)), []);
 }
 
-/// In each of these the leader is cut off, and some gateways' executors then lag while the new leader's queue is long.
+/// In each of these some gateways' executors fall behind after a fault, while the leader's queue is long.
 #[test]
 fn members_do_not_add_repeats_to_an_overload_by_leaving_a_gateway_that_lags() {
-    assert_eq!(failures(&[262, 686]), []);
+    assert_eq!(failures(&[57, 262, 686]), []);
 }
 
 /// In each of these a leader wakes from a pause, far behind the others.
