@@ -11,7 +11,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [Three overloads no longer recover in time](clients/overloads-that-drain-too-slowly.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -131,7 +130,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
-| [Three overloads no longer recover in time](clients/overloads-that-drain-too-slowly.md) | open |
+| [Members' moves prolonged an overload](clients/overloads-that-drain-too-slowly.md) | fixed |
 | [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |

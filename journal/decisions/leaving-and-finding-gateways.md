@@ -20,6 +20,8 @@ With one replica running for 10 ms in every 100, its members had a p99 of 660 to
 Both count only while the others are prompt. A peer's word on a stall that all have shared comes one stall late, so the third stall counts only if most peers' lag is under 6 ms, and later ones under 12.
 With 12 throughout, three gateways of a simulated cluster that stalled as a whole said that they were slow.
 
+A gateway whose executor is 160 ms behind says so too. Prompt peers turned out to be no proof that the cluster is well, so that [no longer counts in an overload](../bugs/clients/overloads-that-drain-too-slowly.md).
+
 ## A crowd that loses a replica
 
 7,500 members offered 30,000 signed operations a second on 16 cores, and a follower was killed. 1,072 failovers were due.
