@@ -11,7 +11,7 @@
 //! a torn one pass.
 //!
 //! A sync that makes a file longer must record that too, which takes two thirds as long again. So
-//! the file grows in strides, filled up with zeros, and most writes only replace those.
+//! the file grows in strides, filled up with zeros, and most small writes only replace those.
 
 use std::io;
 
@@ -27,6 +27,9 @@ use crate::{Disk, File, frame, version::Format};
 pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 6 };
 
 const PREFIX: &str = "log-";
+/// Only a smaller write lays down zeros. They double the bytes that reach the disk, which pays only if several
+/// writes fit in a stride.
+const SMALL_WRITE_BYTES: u64 = 16 << 10;
 
 /// Tells one life's writes from any other's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,7 +191,7 @@ impl Segment {
             bytes.extend_from_slice(entries);
         });
         let end = self.bytes + bytes.len() as u64;
-        let is_small = end - self.bytes < stride_bytes;
+        let is_small = end - self.bytes < stride_bytes.min(SMALL_WRITE_BYTES);
         if is_small && end > self.bytes.next_multiple_of(stride_bytes) {
             bytes.resize((end.next_multiple_of(stride_bytes) - self.bytes) as usize, 0);
         }

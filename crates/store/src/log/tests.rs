@@ -230,6 +230,21 @@ fn most_writes_leave_the_size_alone_and_the_zeros_are_no_torn_tail() {
     assert_eq!(machine.disk_state(), Stale);
 }
 
+#[test]
+fn large_writes_lay_down_no_zeros() {
+    const BLOCK_BYTES: u64 = 40_000;
+    let (disk, boot_marker) = (SimDisk::default(), SimDisk::default());
+    let (mut log, _) =
+        Log::open(disk.clone(), boot_marker, Life::default(), LogOptions::default()).unwrap();
+    for height in 1..=20 {
+        let (before, bytes) = (disk.used_bytes(), vec![1; BLOCK_BYTES as usize].into());
+        log.append(Record::Block(Block { id: id(1, height), bytes }));
+        log.sync().unwrap();
+        let growth = disk.used_bytes() - before;
+        assert!((BLOCK_BYTES..BLOCK_BYTES + 200).contains(&growth), "{growth} at {height}");
+    }
+}
+
 fn crash_anywhere(roomy: bool) {
     let write =
         |n: u64| [Record::HardState(hard_state(n)), block(n, n.div_ceil(2)), certificate(n, 1)];
