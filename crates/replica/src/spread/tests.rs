@@ -45,7 +45,7 @@ impl Pair {
     fn with<T>(&mut self, act: impl FnOnce(&mut Assembler, &mut Context<'_>) -> T) -> T {
         let (tuning, Self { now, peers, commands, assembler, .. }) = (&Tuning::default(), self);
         let uplink = &mut Uplink::new(peers.voters(), tuning);
-        act(assembler, &mut Context { now: *now, tuning, peers, uplink, commands })
+        act(assembler, &mut Context { now: *now, tuning, load: 0, peers, uplink, commands })
     }
 
     /// Cuts a block with all but the first two bytes of a forwarded message. Returns the whole append,

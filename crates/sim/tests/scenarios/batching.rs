@@ -53,6 +53,23 @@ fn spare_votes_share_writes_and_no_site_waits_for_them() {
 }
 
 #[test]
+fn blocks_are_cut_twice_as_often_while_the_load_is_heavy() {
+    let mut cluster = launch(&Tuning { relaxed_load_max: Some(10_000), ..Tuning::default() });
+    for (transfers, expected) in [(1, 245..=255), (2, 490..=510), (1, 245..=255)] {
+        let offer = |cluster: &mut Cluster| {
+            (0..7).for_each(|site| _ = cluster.submit(site, site as u64, transfers));
+        };
+        cluster.run(1500 * MS, offer);
+        let before = cluster.status(LEADER).ordered.0;
+        cluster.run(1000 * MS, offer);
+        let blocks = cluster.status(LEADER).ordered.0 - before;
+        assert!(expected.contains(&blocks), "{blocks} blocks at {} a second", 7000 * transfers);
+    }
+    let floor = floor_ms(6);
+    assert_within(worst_latency(&mut cluster, |call| call.site == 6), floor..=floor + 9);
+}
+
+#[test]
 fn the_loss_of_any_follower_stalls_a_site_only_until_the_next_vote_can_arrive() {
     for lost in (0..7).filter(|site| *site != LEADER) {
         let mut cluster = launch(&Tuning::default());
