@@ -1,10 +1,11 @@
 //! What kind of cluster to make, and founding it with `kestrel init` or `kestrel restore`.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Output, Stdio},
 };
 
 use anyhow::{Result, ensure};
@@ -100,8 +101,7 @@ pub(super) fn run_init(
     rules: Option<RulesVersion>,
     addresses: &[Addresses],
 ) -> Result<()> {
-    let written = dir.with_file_name("genesis.csv");
-    let (mut command, mut old_keys) = (Command::new(kestrel_binary()?), None);
+    let (mut command, mut old_keys, mut input) = (Command::new(kestrel_binary()?), None, None);
     let (members, limits) = (members.to_string(), if is_unlimited { NO_LIMITS } else { &[] });
     let policy = match policy.requires_signatures {
         true => format!("--approvals={}", policy.approvals),
@@ -113,10 +113,8 @@ pub(super) fn run_init(
     match genesis {
         Genesis::File(path) => command.args(init).arg(path),
         Genesis::Written(write) => {
-            let mut file = io::BufWriter::new(fs::File::create(&written)?);
-            write(&mut file)?;
-            file.into_inner()?;
-            command.args(init).arg(&written)
+            input = Some(write);
+            command.args(init).arg("/dev/stdin")
         }
         Genesis::Backup(backups, old) | Genesis::ShortBackup(backups, old) => {
             old_keys = Some(old.join("keys"));
@@ -132,7 +130,11 @@ pub(super) fn run_init(
     let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);
     let ports: Vec<_> = ports.map(|address: SocketAddr| address.port().to_string()).collect();
     command.args(["--replicas", &addresses.len().to_string(), "--ports", &ports.join(",")]);
-    let mut output = command.arg("--dir").arg(dir).output()?;
+    command.arg("--dir").arg(dir);
+    let mut output = match input {
+        Some(write) => output_given(&mut command, write)?,
+        None => command.output()?,
+    };
     // A test that goes back to a backup means to give up whatever followed it.
     if let Some((_, height)) =
         String::from_utf8_lossy(&output.stderr).split_once("add --give-up-after ")
@@ -148,7 +150,17 @@ pub(super) fn run_init(
             fs::copy(old.path(), new)?;
         }
     }
-    // Left in place, gigabytes of it could be written back in the middle of a measurement.
-    let _ = fs::remove_file(written);
     Ok(())
+}
+
+/// Runs a command that reads its input while that is written. A file of it could take gigabytes of the disk.
+fn output_given(command: &mut Command, write: WriteCsv) -> io::Result<Output> {
+    let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = piped.spawn()?;
+    let mut input = io::BufWriter::new(child.stdin.take().expect("it is piped"));
+    let written = write(&mut input).and_then(|()| input.flush());
+    drop(input);
+    let output = child.wait_with_output()?;
+    // A command that stopped reading has said why.
+    if output.status.success() { written.map(|()| output) } else { Ok(output) }
 }
