@@ -1,9 +1,9 @@
-# Verdict: fails (operator)
+# Verdict: holds (operator)
 """An observer's outline of the archive loses the head of an index, or the end of a file of headers, while it is stopped.
 
-Promised (docs/old-payments.md): if the outline is damaged, the observer makes it again. But its start salvages that
-segment as if it held whole blocks, which fails as "this build cannot read it: run the release that wrote it". That is
-tried again for ever, and no read below the floor is answered.
+Promised (docs/old-payments.md): if the outline is damaged, the observer makes it again. But its start salvaged that
+segment as if it held whole blocks, which failed as "this build cannot read it: run the release that wrote it". That was
+tried again for ever, and no read below the floor was answered.
 """
 
 import uuid

@@ -95,7 +95,10 @@ impl Indexer {
         let owner = HistoryOwner { cluster: Some(self.cluster), replica: None, salt: self.salt };
         let outline = Outline::open(self.disk.clone(), options, owner, source.clone());
         let mut outline = outline.map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidData => Useless(error.to_string()).into(),
+            // It is only a cache, so a file that this build cannot read need not be kept for one that can.
+            io::ErrorKind::InvalidData | io::ErrorKind::Unsupported => {
+                Useless(error.to_string()).into()
+            }
             _ => anyhow::Error::from(error),
         })?;
         self.live.set_outline(Some(outline.reader()));
