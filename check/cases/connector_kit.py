@@ -5,9 +5,17 @@ import json
 import subprocess
 import urllib.error
 import urllib.request
+import uuid
 from typing import Any
 
 from cluster import KESTREL, PATIENCE_S, Cluster
+from files_kit import interbank, pacs_008, redated, tag
+
+
+def rent(name: str, number: int) -> str:
+    """A message of 7.00. Those with one number are copies, with their own MsgId, UETR and CreDtTm."""
+    ids = tag("EndToEndId", f"LEASE-{number}") + tag("TxId", f"T-{number}") + tag("UETR", uuid.uuid4())
+    return redated(pacs_008(f"{name}-{number}", [interbank(ids, "7.00", 101, 1, 201, 2)]))
 
 
 class Connector:

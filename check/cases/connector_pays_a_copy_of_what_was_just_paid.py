@@ -1,24 +1,18 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """The command of 0.3.0 pays a message while a connector runs. As soon as it has ended, the hub gives the connector a
 copy with the same TxId and EndToEndId, and a new MsgId, UETR and CreDtTm.
 
 Promised: nothing that an earlier release paid is paid again, and the connector takes a message as `file send` does.
-But the connector reads that command's payments only four times a second, and believes what it has read for 3 s.
+But the connector read that command's payments only four times a second, and believed what it had read for 3 s.
 A copy can miss that gap on a busy machine, so the case tries many. It first shows that a later copy is recognised.
 """
 
 import time
-import uuid
 
-from connector_kit import Connector
-from files_kit import Office, interbank, pacs_008, program_of, redated, tag, verdict
+from connector_kit import Connector, rent
+from files_kit import Office, program_of, verdict
 
 TRIES, BELIEVED_S = 100, 3
-
-
-def rent(name: str, number: int) -> str:
-    ids = tag("EndToEndId", f"LEASE-{number}") + tag("TxId", f"T-{number}") + tag("UETR", uuid.uuid4())
-    return redated(pacs_008(f"{name}-{number}", [interbank(ids, "7.00", 101, 1, 201, 2)]))
 
 
 def is_paid_twice(number: int, pause_s: float) -> bool:

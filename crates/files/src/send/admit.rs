@@ -8,7 +8,7 @@ use kestrel_types::Place;
 
 use super::{
     Doubt, Run, SendError,
-    claim::{Content, Version},
+    claim::{Content, Kind, Version},
     old::Past,
 };
 use crate::{Action, FileError};
@@ -31,14 +31,20 @@ impl Run<'_> {
         }
         let mut versions = self.versions(&name).await?;
         loop {
-            if versions.iter().any(|it| it.content == content) {
+            if let Some(same) = versions.iter().find(|it| it.content == content) {
+                if same.kind == Kind::Unchecked
+                    && !self.is_all_recorded().await?
+                    && let Err(doubt) = self.judge_past().await?
+                {
+                    return Ok(Admission::Refused(doubt));
+                }
                 self.claim_late_run().await?;
                 return Ok(Admission::Granted(versions));
             }
             let doubt = match self.judge(versions.last()).await? {
-                Ok(is_old) => match self.claim_version(&content, versions.len(), is_old).await? {
+                Ok(kind) => match self.claim_version(&content, versions.len(), kind).await? {
                     Ok(claimed) => {
-                        versions.push(Version { content, claimed, is_open: is_old });
+                        versions.push(Version { content, claimed, kind });
                         return Ok(Admission::Granted(versions));
                     }
                     Err(doubt) => doubt,
@@ -55,8 +61,8 @@ impl Run<'_> {
         }
     }
 
-    /// Whether the file may follow the `last` version of its name. If so, whether an earlier release paid all of it.
-    async fn judge(&mut self, last: Option<&Version>) -> Result<Result<bool, Doubt>, SendError> {
+    /// Whether the file may follow the `last` version of its name. If so, the kind of claim to make.
+    async fn judge(&mut self, last: Option<&Version>) -> Result<Result<Kind, Doubt>, SendError> {
         let (file, items) = (self.file, &self.file.items);
         if let Some(last) = last.filter(|it| !it.content.begins(items)) {
             let may_be_anothers = file.can_be_renamed()
@@ -72,15 +78,20 @@ impl Run<'_> {
             && !self.is_message_id_anothers().await?
         {
             return Ok(Err(Doubt::WrongName));
-        } else if last.is_some_and(|it| !it.is_open) {
-            return Ok(Ok(false));
+        } else if last.is_some_and(|it| it.kind == Kind::Cleared) {
+            return Ok(Ok(Kind::Cleared));
         }
+        self.judge_past().await
+    }
+
+    /// Whether what earlier releases have paid lets the file be sent. It is [`Kind::Open`] if one paid all of it.
+    async fn judge_past(&mut self) -> Result<Result<Kind, Doubt>, SendError> {
         Ok(match self.past().await? {
             Past::OtherRows => Err(Doubt::ChangedFile),
-            Past::Unknown if !file.is_late => {
-                self.is_all_recorded().await?.then_some(true).ok_or(Doubt::OldFile)
+            Past::Unknown if !self.file.is_late => {
+                self.is_all_recorded().await?.then_some(Kind::Open).ok_or(Doubt::OldFile)
             }
-            Past::Unknown | Past::Unsent => Ok(false),
+            Past::Unknown | Past::Unsent => Ok(Kind::Cleared),
         })
     }
 
@@ -97,7 +108,7 @@ impl Run<'_> {
         &mut self,
         content: &Content,
         nth: usize,
-        is_open: bool,
+        kind: Kind,
     ) -> Result<Result<Place, Doubt>, Error> {
         self.claim_late_run().await?;
         if let (Some(old), Some(new)) = (&self.file.message_id, &self.file.new_name)
@@ -105,7 +116,7 @@ impl Run<'_> {
         {
             return Ok(Err(Doubt::WrongName));
         }
-        let claimed = self.try_claim(content.claim(&self.name(), nth, is_open)).await?;
+        let claimed = self.try_claim(content.claim(&self.name(), nth, kind)).await?;
         Ok(claimed.ok_or(Doubt::ChangedFile))
     }
 

@@ -35,8 +35,18 @@ pub(super) struct Content {
 pub(super) struct Version {
     pub(super) content: Content,
     pub(super) claimed: Place,
-    /// Whether an earlier release may have paid further rows under the name, with no claim.
-    pub(super) is_open: bool,
+    pub(super) kind: Kind,
+}
+
+/// What the run that claimed a version knew of earlier releases' payments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// None stands in the way of these rows, or of further ones.
+    Cleared,
+    /// An earlier release may have paid further rows under the name, with no claim.
+    Open,
+    /// Nothing: it may have paid these very rows under other ids. Each run must rule that out before it sends any.
+    Unchecked,
 }
 
 impl Content {
@@ -66,9 +76,13 @@ impl Content {
     }
 
     /// The claim that this is the content of `name` after so many earlier versions.
-    pub(super) fn claim(&self, name: &str, version: usize, is_open: bool) -> Operation {
+    pub(super) fn claim(&self, name: &str, version: usize, kind: Kind) -> Operation {
         let Self { count, written, paid, payer } = self;
-        let kind = if is_open { "old" } else { "file" };
+        let kind = match kind {
+            Kind::Cleared => "file",
+            Kind::Open => "old",
+            Kind::Unchecked => "message",
+        };
         claim(file_id(name, version), format!("{kind} {count} {written} {paid} {payer}"))
     }
 }
@@ -78,8 +92,13 @@ impl Version {
         let [kind, count, written, paid, payer] = words(claim)?;
         let (written, paid, payer) = (written.into(), paid.into(), payer.into());
         let content = Content { count: count.parse().ok()?, written, paid, payer };
-        // Release 0.3.0 wrote `list` for CSV with ids, and claimed no later version of that.
-        Some(Self { content, claimed, is_open: kind != "file" })
+        let kind = match kind {
+            "file" => Kind::Cleared,
+            "message" => Kind::Unchecked,
+            // Release 0.3.0 wrote `list` for CSV with ids, and claimed no later version of that.
+            _ => Kind::Open,
+        };
+        Some(Self { content, claimed, kind })
     }
 }
 
@@ -250,7 +269,14 @@ mod tests {
             Content::of(&read(include_bytes!("../../../../docs/files/wages.csv"), Some("wages")));
         let offer = read(include_bytes!("../../../../docs/files/pacs.008.xml"), None);
         let place = Place { height: kestrel_types::Height(1), index: 0 };
-        assert_eq!(Version::parse(&wages.claim("wages", 0, false), place).unwrap().content, wages);
+        for (kind, word) in
+            [(Kind::Cleared, "file"), (Kind::Open, "old"), (Kind::Unchecked, "message")]
+        {
+            let claim = wages.claim("wages", 0, kind);
+            let version = Version::parse(&claim, place).unwrap();
+            assert!(version.content == wages && version.kind == kind);
+            assert_eq!(words::<5>(&claim).unwrap()[0], word);
+        }
         let text = |claim: Operation| {
             format!(
                 "{} {}\n",
@@ -266,7 +292,7 @@ mod tests {
         let mut message = PaymentFile::read(message, &directory, &Terms::default()).unwrap();
         message.message_id = Some("1".into());
         let claims = [
-            wages.claim("wages", 0, false),
+            wages.claim("wages", 0, Kind::Cleared),
             wages.renaming("1", "2"),
             of_transaction(&by_name),
             of_transaction(&offer[0]),

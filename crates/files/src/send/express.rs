@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::future::try_join;
 use jiff::Timestamp;
 use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::{Header, Height, ReadToken, RulesVersion, TimelineId};
@@ -13,8 +14,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use super::{
-    Common, Run, SendError, Sent, Status, age, check_paying_accounts, claim::Content, enquire,
-    history::SEARCHED_MAX, send_with, watch::Watch,
+    Common, Run, SendError, Sent, Status, age, check_paying_accounts,
+    claim::{Content, Kind},
+    enquire,
+    history::SEARCHED_MAX,
+    send_with,
+    watch::Watch,
 };
 use crate::{KnownOffers, PaymentFile};
 
@@ -106,13 +111,15 @@ impl Express {
 
     async fn claim_and_pay(&self, run: &mut Run<'_>) -> Result<Option<Vec<Status>>, SendError> {
         let (file, mut bindings) = (run.file, vec![Ok(None); run.file.items.len()]);
+        let mut named_at = None;
         if !could_pay_twice(file) {
             return Ok(Some(run.pay(&bindings).await?));
         } else if file.needs_claims() {
-            if !self.watch.clears(run).await? {
+            // A copy that is known already must not take the name or the `TxId` of its original.
+            if !self.watch.clears(run, Height(0)).await? {
                 return Ok(None);
             }
-            let name = Content::of(&file.items).claim(&run.name(), 0, false);
+            let name = Content::of(&file.items).claim(&run.name(), 0, Kind::Unchecked);
             // A few rows' claims share the name's trip. If that is taken, they bar only other contents for their ids.
             if file.items.len() > SEARCHED_MAX && run.try_claim(name.clone()).await?.is_none() {
                 return Ok(None);
@@ -121,15 +128,21 @@ impl Express {
             let mut answers = run.submit_rest(&claims, drop).await;
             match answers.remove(0) {
                 Err(Error::Conflict) => return Ok(None),
-                claimed => _ = claimed?,
+                claimed => named_at = Some(claimed?.place.height),
             }
             bindings = run.bindings(answers, &[])?;
         }
         // A date rules out older history only if no attempt is recorded before it.
-        if let Some(created) = file.created
-            && !self.wait_for_date(created).await?
-        {
-            return Err(age::in_future(created));
+        let created = file.created.unwrap_or(Timestamp::MIN);
+        // All that was acknowledged before the message first arrived lies below its name's claim.
+        let is_clear = async {
+            let Some(height) = named_at else { return Ok(true) };
+            self.watch.clears(run, height).await
+        };
+        match try_join(self.wait_for_date(created), is_clear).await? {
+            (false, _) => return Err(age::in_future(created)),
+            (_, false) => return Ok(None),
+            (true, true) => {}
         }
         Ok(Some(run.pay(&bindings).await?))
     }

@@ -5,19 +5,23 @@
 //! again, it now and then records a span that has nothing to mark, in a claim which that very reading meets.
 
 use std::{
+    cell::{Cell, RefCell},
+    future::pending,
     hash::{BuildHasher, Hash, RandomState},
     ops::Range,
+    pin::pin,
     time::{Duration, Instant},
 };
 
 use foldhash::HashSet;
+use futures_util::future::select;
 use jiff::Timestamp;
 use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, FeedEntry, Freshness};
 use kestrel_types::{Height, PaymentId, TimelineId};
 use parking_lot::RwLock;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
@@ -27,7 +31,7 @@ use super::{
 };
 use crate::{Action, ids};
 
-/// How often it reads what is new.
+/// How often it reads what is new, unless a message is waiting for that.
 const INTERVAL: Duration = Duration::from_millis(250);
 /// What it has read counts for nothing if it has read no news for this long, as just after an outage.
 const AGE_MAX: Duration = Duration::from_secs(3);
@@ -48,6 +52,8 @@ pub(super) struct Watch {
     seen: RwLock<Option<Seen>>,
     /// It is also sent whenever news has been read.
     has_started: watch::Sender<bool>,
+    /// Has the news read at once.
+    wanted: Notify,
     hasher: RandomState,
 }
 
@@ -56,6 +62,8 @@ struct Seen {
     marks: HashSet<u64>,
     /// The marks are those of all later blocks. `None` if they are of all the retained history.
     known_from: Option<Timestamp>,
+    /// The first block that has not been read yet, and when that was so.
+    end: Height,
     read_at: Instant,
 }
 
@@ -72,14 +80,16 @@ struct Reading<'a> {
     timeline: TimelineId,
     /// Only a cursor from a replica names its timeline.
     origin: Cursor,
-    floor: Height,
-    read: Range<Height>,
+    floor: Cell<Height>,
+    /// It has read the blocks from `start` up to `end`.
+    start: Cell<Height>,
+    end: Cell<Height>,
     /// The newest block that has anything to mark.
-    last_marked: Option<Height>,
+    last_marked: Cell<Option<Height>>,
     /// The recorded clear spans that it has met.
-    clear: Vec<Range<Height>>,
+    clear: RefCell<Vec<Range<Height>>>,
     /// How many it has read since it last recorded a span.
-    pages: usize,
+    pages: Cell<usize>,
 }
 
 impl Watch {
@@ -99,39 +109,57 @@ impl Watch {
         let origin = client.feed_from_now().await?.cursor();
         let (timeline, now, begun) = (client.timeline(), origin.height, Instant::now());
         let known_from = Some(age::time_of(client, Some(now.previous())).await?);
-        *self.seen.write() =
-            Some(Seen { timeline, marks: HashSet::default(), known_from, read_at: begun });
+        *self.seen.write() = Some(Seen {
+            timeline,
+            marks: HashSet::default(),
+            known_from,
+            end: now,
+            read_at: begun,
+        });
         let (last_marked, clear, pages) = Default::default();
-        let mut reading = Reading {
+        let reading = Reading {
             watch: self,
             client,
             timeline,
             origin,
-            floor: age::below_floor(client).await?.next(),
-            read: now..now,
+            floor: Cell::new(age::below_floor(client).await?.next()),
+            start: Cell::new(now),
+            end: Cell::new(now),
             last_marked,
             clear,
             pages,
         };
-        let mut span = Some(FIRST_SPAN_BLOCKS);
-        while client.timeline() == timeline && self.marks() < MARKS_MAX {
-            let step = async {
-                match span {
-                    Some(blocks) => span = reading.backwards(blocks).await?,
-                    None => sleep(INTERVAL).await,
+        let span = Cell::new(Some(FIRST_SPAN_BLOCKS));
+        let backwards = async {
+            while let Some(blocks) = span.get() {
+                match reading.backwards(blocks).await {
+                    Ok(next) => span.set(next),
+                    // An outage changes nothing of what has been read.
+                    Err(Error::Unknown(_)) => {}
+                    Err(error) => return Err(error),
                 }
-                let is_read = reading.forwards().await?;
-                self.has_started.send_replace(span.is_none() || begun.elapsed() > START_MAX);
-                Ok(is_read)
-            };
-            match step.await {
-                // An outage changes nothing of what has been read.
-                Ok(true) | Err(Error::Unknown(_)) => {}
-                Ok(false) => break,
-                Err(error) => return Err(error),
             }
-        }
-        Ok(())
+            self.wanted.notify_one();
+            pending().await
+        };
+        let forwards = async {
+            while client.timeline() == timeline && self.marks() < MARKS_MAX {
+                _ = timeout(INTERVAL, self.wanted.notified()).await;
+                match reading.forwards().await {
+                    Ok(true) => {
+                        _ = self
+                            .has_started
+                            .send_replace(span.get().is_none() || begun.elapsed() > START_MAX)
+                    }
+                    Ok(false) => break,
+                    Err(Error::Unknown(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        };
+        // Messages wait for the news, which must therefore not wait for a span of old blocks.
+        select(pin!(forwards), pin!(backwards)).await.factor_first().0
     }
 
     fn marks(&self) -> usize {
@@ -139,11 +167,15 @@ impl Watch {
     }
 
     /// Whether no unclaimed payment and no claim of release 0.3.0 can be linked to a message whose rows all have ids.
-    pub(super) async fn clears(&self, run: &Run<'_>) -> Result<bool, Error> {
-        let is_fresh = |it: &&Seen| it.timeline == run.timeline && it.read_at.elapsed() < AGE_MAX;
+    /// The answer covers the blocks up to `height`, which the client must have been told of. It may miss later ones.
+    pub(super) async fn clears(&self, run: &Run<'_>, height: Height) -> Result<bool, Error> {
+        let is_fresh = |it: &&Seen| {
+            it.timeline == run.timeline && it.end > height && it.read_at.elapsed() < AGE_MAX
+        };
         let is_ready =
             |has_started: &bool| *has_started && self.seen.read().iter().any(|it| is_fresh(&it));
         if !is_ready(&self.has_started.borrow()) {
+            self.wanted.notify_one();
             _ = timeout(WAIT_MAX, self.has_started.subscribe().wait_for(is_ready)).await;
         }
         let is_whole = {
@@ -195,76 +227,78 @@ impl Run<'_> {
 
 impl Reading<'_> {
     /// Reads what is new. False if no replica has some of that.
-    async fn forwards(&mut self) -> Result<bool, Error> {
+    async fn forwards(&self) -> Result<bool, Error> {
         // This read writes nothing to the log.
         let (asked_at, own) = (Instant::now(), self.client.identity().member);
         let end = self.client.member(own, Freshness::Session).await?.height.next();
-        if !self.read_span(self.read.end..end).await? {
+        if self.read_span(self.end.get()..end).await?.is_none() {
             return Ok(false);
         }
-        self.read.end = self.read.end.max(end);
-        self.watch.seen.write().iter_mut().for_each(|it| it.read_at = asked_at);
-        self.clear.retain(|it| it.start < self.read.start);
+        let (start, end) = (self.start.get(), self.end.get().max(end));
+        self.end.set(end);
+        self.watch.seen.write().iter_mut().for_each(|it| (it.end, it.read_at) = (end, asked_at));
+        self.clear.borrow_mut().retain(|it| it.start < start);
         // A span that was not read to its end may have left a mark below those that were.
-        let clear =
-            self.last_marked.map_or(Height(0), Height::next).max(self.read.start)..self.read.end;
-        if self.pages >= PAGES_PER_RECORD && !clear.is_empty() {
+        let clear = self.last_marked.get().map_or(Height(0), Height::next).max(start)..end;
+        if self.pages.get() >= PAGES_PER_RECORD && !clear.is_empty() {
             let (id, record) = claim::of_clear_span(clear);
             // It only saves time, so its answer is not needed.
             drop(self.client.pay_in(self.timeline, self.client.checked_token(), id, record));
-            self.pages = 0;
+            self.pages.set(0);
         }
         Ok(true)
     }
 
     /// Reads so many earlier blocks, and says how many to read next, if any.
-    async fn backwards(&mut self, blocks: u64) -> Result<Option<u64>, Error> {
-        let (floor, pages) = (self.floor, self.pages);
-        let start = Height(self.read.start.0.saturating_sub(blocks)).max(floor);
-        match self.read_span(start..self.read.start).await {
-            Ok(true) => self.read.start = self.read.start.min(start),
-            Ok(false) => return Ok(None),
+    async fn backwards(&self, blocks: u64) -> Result<Option<u64>, Error> {
+        let (floor, end) = (self.floor.get(), self.start.get());
+        let read_from = Height(end.0.saturating_sub(blocks)).max(floor).min(end);
+        let pages = match self.read_span(read_from..end).await {
+            Ok(Some(pages)) => pages,
+            Ok(None) => return Ok(None),
             Err(Error::TooOld) => {
-                self.floor = age::below_floor(self.client).await?.next();
+                self.floor.set(age::below_floor(self.client).await?.next());
                 return Ok(Some(blocks));
             }
             Err(error) => return Err(error),
-        }
-        let before = self.read.start;
+        };
+        let mut start = read_from;
         while let Some(clear) =
-            self.clear.iter().find(|it| it.start < self.read.start && self.read.start <= it.end)
+            self.clear.borrow().iter().find(|it| it.start < start && start <= it.end)
         {
-            self.read.start = clear.start;
+            start = clear.start;
         }
-        let known_from = match self.read.start <= floor {
+        self.start.set(start);
+        let known_from = match start <= floor {
             true => None,
-            false => match age::time_of(self.client, Some(self.read.start)).await {
+            false => match age::time_of(self.client, Some(start)).await {
                 Err(Error::TooOld) => None,
                 time => Some(time?),
             },
         };
         self.watch.seen.write().iter_mut().for_each(|it| it.known_from = known_from);
-        let next = match self.pages - pages {
-            _ if self.read.start < before => FIRST_SPAN_BLOCKS,
+        let next = match pages {
+            _ if start < read_from => FIRST_SPAN_BLOCKS,
             0..FEW_PAGES => blocks.saturating_mul(4),
             _ => (blocks / 2).max(1),
         };
         Ok((known_from.is_some() && self.watch.marks() < MARKS_MAX / 2).then_some(next))
     }
 
-    /// False if no replica has one of these blocks.
-    async fn read_span(&mut self, span: Range<Height>) -> Result<bool, Error> {
-        let mut cursor = Cursor { height: span.start, ..self.origin };
+    /// How many pages these blocks took. `None` if no replica has one of them.
+    async fn read_span(&self, span: Range<Height>) -> Result<Option<usize>, Error> {
+        let (mut cursor, mut pages) = (Cursor { height: span.start, ..self.origin }, 0);
         while cursor.height < span.end {
             let page = self.client.sent_under(0, cursor, span.end.previous()).await?;
-            let Some((entries, next)) = page else { return Ok(false) };
+            let Some((entries, next)) = page else { return Ok(None) };
             entries.iter().for_each(|it| self.note(it));
-            (cursor, self.pages) = (next, self.pages + 1);
+            (cursor, pages) = (next, pages + 1);
+            self.pages.update(|it| it + 1);
         }
-        Ok(true)
+        Ok(Some(pages))
     }
 
-    fn note(&mut self, entry: &FeedEntry) {
+    fn note(&self, entry: &FeedEntry) {
         let Some(request) = entry.sent.as_ref().map(|it| &it.request).filter(|it| it.seq.0 == 0)
         else {
             return;
@@ -272,7 +306,7 @@ impl Reading<'_> {
         let (operation, Some(id)) = (&request.operation, request.operation.payment_id()) else {
             return;
         };
-        self.clear.extend(claim::clear_span(operation));
+        self.clear.borrow_mut().extend(claim::clear_span(operation));
         let is_unclaimed = operation.stated_currency().is_some();
         if is_unclaimed || claim::sampled_id(operation).is_some() {
             let marks =
@@ -281,7 +315,7 @@ impl Reading<'_> {
             if let Some(seen) = &mut *self.watch.seen.write() {
                 seen.marks.extend(marks);
             }
-            self.last_marked = self.last_marked.max(Some(entry.place.height));
+            self.last_marked.update(|it| it.max(Some(entry.place.height)));
         }
     }
 }
