@@ -11,6 +11,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [A member stays at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -146,6 +147,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
 | [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
+| [A member stays at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 | [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | fixed |

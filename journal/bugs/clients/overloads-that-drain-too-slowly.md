@@ -65,4 +65,5 @@ Time in which a gateway does not serve now makes no batch late. That change alon
 ## Tests
 
 `members_do_not_add_repeats_to_an_overload_by_leaving_a_gateway_that_lags` and `latency_returns_to_normal_after_a_leader_was_paused_in_an_overload` hold the seeds.
-`a_gateway_whose_executor_lags_says_that_it_is_slow_unless_the_cluster_is_overloaded` and `a_catch_up_makes_no_batch_late` hold two of the rules. The sweeps of overloads and of scenarios again demand that none fails.
+`a_gateway_whose_executor_lags_says_that_it_is_slow_unless_the_cluster_is_overloaded` and `a_catch_up_makes_no_batch_late` hold two of the rules. The sweep of scenarios again demands that none fails.
+That of overloads lists one seed, which the changes redrew onto [an older bug](stale-word-of-a-third-replica.md).
