@@ -47,7 +47,7 @@ pub(crate) struct Feed {
     timeline: Term,
     /// A reader that gave no cursor is told at once where it stands.
     owes_cursor: bool,
-    /// Unset until the reader first waits.
+    /// Unset until a reader with no end first waits.
     subscription: Option<Subscription>,
     /// It may read this far without waiting for its subscription.
     cleared: Height,
@@ -104,6 +104,9 @@ impl Service {
             self.view_from(key, from.map(|it| it.height.previous().0), look).await?;
         let timeline = self.check_cursor(key, request.cursor).await?;
         let earliest = request.from_earliest().then(|| self.gateway.history().extent().oldest);
+        // The key was good at `now`, so a read with an end need not wait for the next tick to get that far.
+        let has_end = request.to_height.is_some();
+        let cleared = if has_end { now.min(self.stream_watcher.archived()) } else { Height(0) };
         Ok(Feed {
             service: self.clone(),
             key: key.clone(),
@@ -113,8 +116,8 @@ impl Service {
             last: Height(request.to_height.unwrap_or(u64::MAX)),
             timeline,
             owes_cursor: from.is_none(),
-            subscription: None,
-            cleared: Height(0),
+            subscription: has_end.then(|| self.live_feeds.follow(member, !request.only_events())),
+            cleared,
             is_behind: false,
             live: None,
             takes_columns: request.takes_event_columns(),
