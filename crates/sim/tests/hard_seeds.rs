@@ -28,7 +28,6 @@ fn every_seed_that_is_known_to_fail_still_does() {
         let tally = match family {
             "plain" => run_seed(seed, false),
             "rules-2" => run_seed_from_rules_2(seed, false),
-            "overload" => kestrel_sim::timed::overload::run_seed(seed),
             _ => run_hard_seed(Some(Hardship::from_str(family, false).unwrap()), seed, false),
         };
         failing::assert_as_listed(family, seed..seed + 1, &tally.failures);

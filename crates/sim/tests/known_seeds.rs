@@ -1,7 +1,5 @@
 //! Seeds that once failed. `kestrel-lab sim` runs more, with `--overload` or `--hardship long-pause`.
 
-mod failing;
-
 use kestrel_sim::{Failure, Hardship, run_hard_seed, timed::overload};
 use rayon::prelude::*;
 
@@ -22,7 +20,7 @@ fn every_overload_drains_in_time_and_with_little_waste() {
 #[test]
 #[ignore = "takes over an hour of CPU time; .ci/run runs it"]
 fn the_rest_of_sixteen_hundred_overloads_recover() {
-    failing::assert_as_listed("overload", 40..1600, &failures(&Vec::from_iter(40..1600)));
+    assert_eq!(failures(&Vec::from_iter(40..1600)), []);
 }
 
 /// In each of these some gateways' executors fall behind after a fault, while the leader's queue is long.
@@ -35,6 +33,12 @@ fn members_do_not_add_repeats_to_an_overload_by_leaving_a_gateway_that_lags() {
 #[test]
 fn latency_returns_to_normal_after_a_leader_was_paused_in_an_overload() {
     assert_eq!(failures(&[605, 1034, 1531, 1539]), []);
+}
+
+/// While the lead moves, a third replica sends a few members to a far gateway, and is then hung up on.
+#[test]
+fn members_come_back_from_a_far_gateway_that_a_third_replica_advised() {
+    assert_eq!(failures(&[1304]), []);
 }
 
 /// Two stale rejections arrive after a follower's acknowledgement, and only that follower is left. That was so

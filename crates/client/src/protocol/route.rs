@@ -51,6 +51,8 @@ pub(crate) struct Route {
     /// The current replica, if another has given the latencies since it last spoke. An idle spare seldom corrects its
     /// word, so the next response of the current one restores its own.
     overruled: Option<ReplicaId>,
+    /// Whose latencies it goes by.
+    informant: Option<ReplicaId>,
     detector: Detector,
     spread: f64,
     /// Over how long the clients of a replica spread their dials.
@@ -80,6 +82,7 @@ impl Route {
             replicas,
             current: None,
             overruled: None,
+            informant: None,
             detector: Detector::new(now),
             spread,
             replace_within: Duration::ZERO,
@@ -191,6 +194,7 @@ impl Route {
 
     /// Goes by the latencies that replica `id` last gave.
     fn take_latencies(&mut self, id: ReplicaId) {
+        self.informant = Some(id);
         for gateway in self.replica(id).gateways.clone() {
             if let Some(Some(replica)) = self.replicas.get_mut(gateway.replica as usize) {
                 replica.latency = Duration::from_micros(gateway.latency_us.into());
@@ -345,7 +349,11 @@ impl Route {
                 return;
             }
         }
-        self.current = best.map(|(.., id)| id);
+        let left = std::mem::replace(&mut self.current, best.map(|(.., id)| id));
+        // A third replica may be hung up on before it corrects its word.
+        if left.is_some() && ![left, self.current].contains(&self.informant) {
+            self.overruled = self.current;
+        }
     }
 }
 
