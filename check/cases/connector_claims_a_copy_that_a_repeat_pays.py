@@ -1,9 +1,9 @@
 # Verdict: holds (files)
-"""A copy reaches the connector just after the command of 0.3.0 has paid its original, so the connector claims the copy's
-name before it learns of that payment. The ledger is then as it would be had the connector been killed after its claims.
+"""A copy reaches the connector just after the command of 0.3.0 has paid its original, so the connector claims its
+name before it learns of that payment. The ledger is then as if the connector had been killed after its claims.
 
-Promised: nothing that an earlier release paid is paid again, and the connector may be killed at any moment. So that claim
-must not let any repeat skip the search: at the same connector, at a new one, or by `file send`.
+Promised: nothing that an earlier release paid is paid again, and the connector may be killed at any moment. So that
+claim must not let any repeat skip the search: at the same connector, at a new one, or by `file send`.
 A copy that comes too late for that claim is refused too, so the case tries several.
 """
 

@@ -1,5 +1,5 @@
 # Verdict: holds (operator)
-"""An observer's outline of the archive loses the head of an index, or the end of a file of headers, while it is stopped.
+"""A stopped observer's outline of the archive loses the head of an index, or the end of a file of headers.
 
 Promised (docs/old-payments.md): if the outline is damaged, the observer makes it again. But its start salvaged that
 segment as if it held whole blocks, which failed as "this build cannot read it: run the release that wrote it". That was

@@ -33,7 +33,29 @@ The first version took only a message's `CreDtTm` for a sign that release 0.3.0 
 | Search in full until a day after the member's last unclaimed payment | One payment by hand would slow the connector until midnight |
 | **Follow client 0 in the feed, and keep a mark for each such payment** | Chosen. Only a message with such a mark is searched for. Claims record the spans that have none, so a restart does not read them again |
 
-It follows about a second behind. A copy that comes sooner than that after an earlier command has paid is missed, as it is by two commands that run together.
+### A copy that comes at once
+
+That reading was at first some 250 ms behind, and [a copy that came sooner was paid](../bugs/files/connector-pays-a-fresh-copy.md). Only the chosen option was built.
+
+| Option | Result |
+|---|---|
+| A linearizable read before each message's claims | A third trip, which is 65 to 98 ms on the reference network, and more if messages wait to share one |
+| The same, only for members that have marks | It misses a member's first old payment, and slows those who migrate |
+| That read beside the claims, with the claims unchanged | A connector that is killed before the answer leaves a claim which lets the repeat skip the search |
+| **Read up to the height of the name's claim, and let that claim vouch for nothing** | Chosen. It needs no trip. A refused copy may keep its claims, and so make its original a conflict |
+
+The check looked free, since it is local and overlaps the read of the date. But a gateway released a feed's entries only at its tick of 100 ms. A read that has an end now goes at once to the height at which its key was checked.
+
+These are an offer's latencies in ms by `check/connector/time-it --wan 'iso 100 5' 'json 100 5'`, with one figure for each run. The machine had a load of about 240 on 32 cores, and the changed builds had no LTO.
+A connector takes any gateway there, so only the runs in which JSON took 64 to 68 ms are shown.
+
+| | pacs.008, p50 | p99 | JSON, p50 |
+|---|---|---|---|
+| Before | 136, 133, 144, 142 | 153, 152, 173, 170 | 65, 65, 66, 67 |
+| With the check | 139, 151, 160 | 195, 242, 214 | 65, 66, 67 |
+| And with no wait for the tick | 140, 149, 139 | 166, 189, 180 | 66, 67, 66 |
+
+With one replica at 3,000 a second, the p50 was 33, 39 and 199 ms before, and 86, 106 and 56 ms after. Neither build carried 8,000 a second on that machine, so the cost at the connector's peak is not known.
 
 ## The stream
 

@@ -1,6 +1,6 @@
 # The connector paid a copy of what an earlier release had just paid
 
-**Status:** partly fixed. Nothing is paid twice, but such a copy can make its original a conflict.
+**Status:** partly fixed. Such a copy is no longer paid, but it can make its original a conflict.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ Messages now wait for the forward reading, so that runs beside the backward one,
 
 A copy that comes within about 250 ms makes its claims before it is refused. They hold its `MsgId` and its `TxId`, so a later repeat of the original is a conflict, with the place of its payment, where it should be settled.
 
-A copy that arrives while the earlier command is still paying can be missed, as it is by two commands that run together.
+A copy that arrives while the earlier command is still paying can be missed, as it is by two commands that run together. For this a message arrives at its first attempt, since a repeat is checked only up to that attempt's claim.
 
 ## Test
 
