@@ -11,11 +11,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [A member stays at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
+| [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | partly fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
@@ -148,7 +148,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
 | [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
-| [A member stays at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | open |
+| [A member stayed at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | fixed |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 | [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | fixed |
@@ -279,6 +279,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
 | [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | fixed |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
+| [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | fixed |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
@@ -515,6 +516,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A copy whose sync had failed counted as stored](retention/copy-whose-sync-failed.md) | fixed |
 | [A damaged record of an old alarm made the archive unreadable](retention/damaged-alarm-record.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
+| [An observer never made its damaged index of the archive again](retention/damaged-outline-stays-damaged.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |

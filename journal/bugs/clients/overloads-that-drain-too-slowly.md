@@ -38,7 +38,7 @@ The table gives the seconds by which the backlog ended before its limit, on four
 | The lag must exceed 160 ms plus the leader's queue | -1.2 | 3.6 | 1.7 | 0.5 | It mended the listed seeds, but only put the move off until the queue had shrunk. |
 | Members move, and leave their batches behind | 3.4 | 3.3 | 2.2 | 2.8 | A gateway that stalls must still lose its batches, so every client would need a second signal. |
 | An executor's lag never counts | 3.2 | 3.6 | 1.7 | 2.6 | Members would wait up to half a second at one slow machine of a calm cluster. |
-| **It does not count while the leader's queue is over 100 ms, nor for a second after** | 1.3 | 3.6 | 1.7 | 2.6 | These were the only runs with under 2.6 s to spare, besides 1555 with 1.4. |
+| **It does not count while the leader's queue is over 100 ms, nor for a second after** | 1.3 | 3.6 | 1.7 | 2.6 | Of 1,430 seeds, only 57, 262 and 1555 had under 2.6 s to spare. |
 
 One member's flood makes such a queue too. While it lasts, members leave a slow executor only when that stops serving, at half a second, as in 0.3.0. A gateway that stalls or is stuck is left as before.
 
@@ -65,5 +65,5 @@ Time in which a gateway does not serve now makes no batch late. That change alon
 ## Tests
 
 `members_do_not_add_repeats_to_an_overload_by_leaving_a_gateway_that_lags` and `latency_returns_to_normal_after_a_leader_was_paused_in_an_overload` hold the seeds.
-`a_gateway_whose_executor_lags_says_that_it_is_slow_unless_the_cluster_is_overloaded` and `a_catch_up_makes_no_batch_late` hold two of the rules. The sweep of scenarios again demands that none fails.
-That of overloads lists one seed, which the changes redrew onto [an older bug](stale-word-of-a-third-replica.md).
+`a_gateway_whose_executor_lags_says_that_it_is_slow_unless_the_cluster_is_overloaded` and `a_catch_up_makes_no_batch_late` hold two of the rules. The sweeps of overloads and of scenarios again demand that none fails.
+The changes redrew one overload onto [an older bug](stale-word-of-a-third-replica.md).
