@@ -140,6 +140,7 @@ tests:
       - { series: 'kestrel_disk_days_left{instance="a"}', values: 2.9x90 }
       - { series: 'kestrel_disk_days_left{instance="b"}', values: 3.1x90 }
       - { series: 'kestrel_disk_days_left{instance="c"}', values: 9x60 1x29 }
+      - { series: 'kestrel_disk_days_left{instance="d"}', values: NaN NaN NaN }
     promql_expr_test:
       - eval_time: 90m
         expr: count by (alertname, instance) (ALERTS{alertstate="firing"})

@@ -248,12 +248,12 @@ impl Gauges {
         let help = "How long the missing blocks will take; -1 if none have come lately.";
         page.gauge("history_copy_seconds_left", help, left)?;
         let now = self.dispatcher.status.borrow().date.ledger;
-        if let Some(outlook) = DiskOutlook::of(&self.history, now) {
-            let help = "What the last day has added to the history.";
-            page.gauge("history_growth_bytes_per_day", help, outlook.history_bytes_per_day as f64)?;
-            let help = "How long the data disk would last if no history were deleted.";
-            page.gauge("disk_days_left", help, outlook.days_left())?;
-        }
+        let (growth, days_left) = DiskOutlook::of(&self.history, now)
+            .map_or((f64::NAN, f64::NAN), |it| (it.history_bytes_per_day as f64, it.days_left()));
+        let help = "What the last day has added to the history. NaN until that spans an hour.";
+        page.gauge("history_growth_bytes_per_day", help, growth)?;
+        let help = "How long the data disk would last if no history were deleted. NaN while its growth is unknown.";
+        page.gauge("disk_days_left", help, days_left)?;
         if let Ok(disk) = rustix::fs::statvfs(&self.data_dir) {
             let bytes = |blocks: u64| blocks as f64 * disk.f_frsize as f64;
             page.gauge("disk_free_bytes", "Room on the data disk.", bytes(disk.f_bavail))?;
