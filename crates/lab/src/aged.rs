@@ -3,6 +3,8 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +16,10 @@ use rayon::prelude::*;
 const GENESIS: &str = "genesis.snapshot";
 /// An entry, and its share of the filters and fences.
 const BYTES_PER_ID: u64 = 9;
+/// A virtual disk may take some gigabytes into its host's cache, and be slow until the host has written them. A real
+/// ledger wrote its index over days, so the disk gets the time that this pace would need before the replicas start.
+const WRITE_BACK_BYTES_PER_SECOND: u64 = 300_000_000;
+const WRITE_BACK_MAX: Duration = Duration::from_secs(20);
 
 /// Fills the table of ids in the genesis that these replicas' directories share.
 pub(crate) fn fill_genesis(homes: &[PathBuf], ids: u64) -> Result<()> {
@@ -69,6 +75,8 @@ impl AgedIndex<'_> {
                 })?;
             }
         }
+        let write_back = Duration::from_secs(needed / WRITE_BACK_BYTES_PER_SECOND);
+        thread::sleep(write_back.min(WRITE_BACK_MAX));
         Ok(())
     }
 }
