@@ -16,6 +16,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The benchmark](benchmark.md) | Rows computed from a seed and sent on a schedule, with every answer checked against the log. |
 | [Binding requests, leases and tokens to their ledger](binding-to-timelines.md) | Every batch names its timeline, and execution records it in no other. Leases name theirs too, and a read token can carry part of its header's hash. |
 | [Blind spots of the simulator and of chaos](blind-spots.md) | Oracles for time, feeds, receipts and retention; power cuts that lose names. |
+| [Blocks of 2 ms under a heavy load](block-interval.md) | Above 150,000 transfers a second, a replica with four cores no longer relaxes the block interval to 4 ms. That takes the daily peak's p99 from 133 to 130 ms, for 0.4 cores. Lighter loads are unchanged. |
 | [A cluster comes into being once](bootstrap.md) | A majority of empty disks refuses to serve. The key that bootstraps it is bound to those disks, and used up. |
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates. |
 | [Closing a business day](business-days.md) | A payment changes one cache line for each member, and a close copies those totals into its block. The history keeps the days, and the state only how the next one opens. |
@@ -84,7 +85,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Old archives, other buckets, and a machine's limits](old-archives.md) | Each time limit covers a step of fixed size, each caller lists only the part of the archive that it needs, and the scrub keeps a position in each copy. The layout of blocks and snapshots is unchanged. |
 | [Old payments, from the archive](old-payments.md) | An observer keeps a second history that has every index and no block, and fetches each block from the archive by its address. A voter takes an old payment's receipt as the evidence for a return. |
 | [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
-| [One machine that lags, hangs or is rebuilt](one-machine-fails.md) | Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run. With seven replicas on one machine, a rebuild at the daily peak still misses its target by seconds. |
+| [One machine that lags, hangs or is rebuilt](one-machine-fails.md) | Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run. With seven replicas on one disk, a rebuild at the daily peak still misses its target by seconds. |
 | [What binds spreading and failover on real processes](paces-on-busy-machines.md) | At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers, which has gained only in simulation. Five latency targets are still missed. |
 | [Packages, and one JSON form](packages.md) | debhelper packs the release binary into two Debian packages that restart nothing and own no data. The containers are tested without an engine. The command line writes the contract's messages as its JSON. |
 | [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. |

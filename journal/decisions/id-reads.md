@@ -47,7 +47,7 @@ The prober is a worker of its own, since the resolver must be free to wait for a
 | Target | 30 | | 4,096 |
 
 Age now costs about 4 ms, and the rest is the send interval. The prober still runs two thirds of the time, or 21 µs a read against the roofline's 3.4, since a round has only a dozen reads.
-`aged` still fails on that disk: see [the bytes that a replica writes](written-bytes.md).
+`aged` still fails on that disk: see [the bytes that a replica writes](written-bytes.md), and [what that disk limits](../measurements/seven-replicas-on-one-disk.md).
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run. With seven replicas on one machine, a rebuild at the daily peak still misses its target by seconds.
+**Summary:** Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run. With seven replicas on one disk, a rebuild at the daily peak still misses its target by seconds.
 
 At the everyday peak nobody may wait over 600 ms, whichever one machine fails. Unless stated, figures are the longest wait in the timed simulation (`cargo test --workspace --test scenarios one_failure -- --nocapture`),
 with 120,000 operations a second of about 210 bytes, on links of 1 Gbit/s. Real processes ran on a busy machine, with their data on a tmpfs, and every answer was right.
@@ -91,10 +91,10 @@ Steal was at most 4%, and no answer was wrong or missing. Times are in ms.
 
 **Every case misses the scorecard's target, and two exceed 600 ms.** A killed leader's stall has a floor of 202 ms. With ample cores the simulation's longest wait is 290 ms, so about 170 of the real one is work or waiting for a core. We did not trace that further, nor `three-down` and `loss`.
 
-**What stands in the way of `rebuild`** is the leader's executor, when seven replicas share 32 cores. Two more runs, on a tmpfs and a machine with no idle core, had waits of 4.3 and 4.0 s, so the disk alone does not explain it. In one we sampled the leader twice a second.
+**What stood in the way of `rebuild`** then was the leader's executor, when seven replicas share 32 cores. Two more runs, on a tmpfs and a machine with no idle core, had waits of 4.3 and 4.0 s, so the disk alone does not explain it. In one we sampled the leader twice a second.
 The load is 255,000 of its units a second, since details count as transfers. Its own executor allowed 230,000 to 380,000 before the fault, and set the rate in 11 of the 14 samples in which the queue then stood. The other three were the brake, at its new floor or above.
 So a rebuild's extra work on the same cores takes the cluster below its load, and the queue falls on the largest members. At 50,000 operations a second on links of 400 Mbit/s, the others waited at most 208 ms, before these changes too.
-Replicas with cores of their own should not show this, but that has not been run. Nor has a build with the leader's deeper pipeline.
+Replicas with cores of their own should not show this, but that has not been run. With the leader's deeper pipeline and data in memory, one run had a p99 of 161 ms and a longest wait of 388. What remains is [the shared disk](../measurements/seven-replicas-on-one-disk.md).
 
 ## One member fails
 

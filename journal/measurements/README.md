@@ -14,6 +14,7 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
 - [The figures of release 0.2.0](release-0-2.md). Every run behind the manual's figures, beside release 0.1.0 and the first baseline, and where each other target stands.
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
+- [Seven replicas on one disk](seven-replicas-on-one-disk.md). The seconds of `aged` and `rebuild` come from a virtual disk that takes about 8 GB of new blocks quickly, and then 450 to 500 MB/s. Seven replicas need 430 before any snapshot, and almost none of that is waste. With data in memory, a rebuild's longest wait is 388 ms.
 - [Short blocks and the table verifier](short-blocks-and-tables.md). Against `ce20f80f`, signed load and the others' wait beside a file are better, a million with references is worse in two runs of three, and the peak is unchanged.
 - [From the baseline to the floor, and to a million a second](speed.md). One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation.
 - [Where the last five milliseconds go, and whose the tail is](tail.md). Indexes are written and files freed a little at a time, freed memory is kept, the log writes over zeros, and senders write to their own sockets.
