@@ -15,7 +15,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
-| [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | partly fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
@@ -279,7 +278,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
 | [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | fixed |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
-| [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | partly fixed |
+| [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | fixed |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |

@@ -42,7 +42,7 @@ That reading was at first some 250 ms behind, and [a copy that came sooner was p
 | A linearizable read before each message's claims | A third trip, which is 65 to 98 ms on the reference network, and more if messages wait to share one |
 | The same, only for members that have marks | It misses a member's first old payment, and slows those who migrate |
 | That read beside the claims, with the claims unchanged | A connector that is killed before the answer leaves a claim which lets the repeat skip the search |
-| **Read up to the height of the name's claim, and let that claim vouch for nothing** | Chosen. It needs no trip. A refused copy may keep its claims, and so make its original a conflict |
+| **Read up to the height of the name's claim, and let that claim vouch for nothing** | Chosen. It needs no trip. A refused copy may keep its claims, so those must not count against what was paid before them |
 
 The check looked free, since it is local and overlaps the read of the date. But a gateway released a feed's entries only at its tick of 100 ms. A read that has an end now goes at once to the height at which its key was checked.
 

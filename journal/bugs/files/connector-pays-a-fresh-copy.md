@@ -1,6 +1,6 @@
 # The connector paid a copy of what an earlier release had just paid
 
-**Status:** partly fixed. Such a copy is no longer paid, but it can make its original a conflict.
+**Status:** fixed.
 
 ## How it showed
 
@@ -18,17 +18,19 @@ A claimed name used to let a repeat skip the search, and the connector may be ki
 
 Messages now wait for the forward reading, so that runs beside the backward one, and no longer in turns with it. JSON has no claims, and waits for neither.
 
+A copy that comes within about 250 ms makes its claims before it is refused. They hold its `MsgId` and its `TxId`, which at first made a later repeat of the original a conflict. Now neither claim counts against rows that were all paid before it.
+
 ## What was tried or ruled out
 
 [The connector's page](../../decisions/connector.md#a-copy-that-comes-at-once) has the options and the cost.
 
 ## What is left
 
-A copy that comes within about 250 ms makes its claims before it is refused. They hold its `MsgId` and its `TxId`, so a later repeat of the original is a conflict, with the place of its payment, where it should be settled.
+If the earlier command paid only a part of the original, such a copy's claims still bar the rest, which must then go in a new file.
 
 A copy that arrives while the earlier command is still paying can be missed, as it is by two commands that run together. For this a message arrives at its first attempt, since a repeat is checked only up to that attempt's claim.
 
 ## Test
 
-[`connector_pays_a_copy_of_what_was_just_paid`](../../../check/cases/connector_pays_a_copy_of_what_was_just_paid.py) and [`connector_claims_a_copy_that_a_repeat_pays`](../../../check/cases/connector_claims_a_copy_that_a_repeat_pays.py) hold.
-[`connector_lets_a_copy_bar_its_original`](../../../check/cases/connector_lets_a_copy_bar_its_original.py) is an expected failure.
+[`connector_pays_a_copy_of_what_was_just_paid`](../../../check/cases/connector_pays_a_copy_of_what_was_just_paid.py), [`connector_claims_a_copy_that_a_repeat_pays`](../../../check/cases/connector_claims_a_copy_that_a_repeat_pays.py) and
+[`connector_lets_a_copy_bar_its_original`](../../../check/cases/connector_lets_a_copy_bar_its_original.py).

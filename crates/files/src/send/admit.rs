@@ -41,6 +41,13 @@ impl Run<'_> {
                 self.claim_late_run().await?;
                 return Ok(Admission::Granted(versions));
             }
+            // A copy may have taken the name before it was found out. No row of its original is left to pay.
+            if let Some(copy) = versions.first().filter(|it| it.kind == Kind::Unchecked)
+                && self.all_recorded_by().await?.is_some_and(|last| last < copy.claimed)
+            {
+                self.claim_late_run().await?;
+                return Ok(Admission::Granted(Vec::new()));
+            }
             let doubt = match self.judge(versions.last()).await? {
                 Ok(kind) => match self.claim_version(&content, versions.len(), kind).await? {
                     Ok(claimed) => {

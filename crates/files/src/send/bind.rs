@@ -27,7 +27,7 @@ impl Run<'_> {
     /// Claims each id under which the ledger could take two payments for one, or one for two.
     pub(super) async fn claim_rows(&mut self, versions: &[Version]) -> Result<Vec<Binding>, Error> {
         let answers = self.submit_rest(&self.row_claims(), drop).await;
-        self.bindings(answers, versions)
+        self.bindings(answers, versions).await
     }
 
     pub(super) fn row_claims(&self) -> Vec<Operation> {
@@ -37,7 +37,7 @@ impl Run<'_> {
     }
 
     /// What the `answers` to the [rows' claims](Self::row_claims) mean for each row.
-    pub(super) fn bindings(
+    pub(super) async fn bindings(
         &self,
         answers: Vec<Answer>,
         versions: &[Version],
@@ -48,6 +48,7 @@ impl Run<'_> {
                 Some(Err(Error::Conflict)) => Ok(Err(doubt)),
                 answer => answer.transpose().map(|it| Ok(it.map(|decision| decision.place))),
             };
+        let mut contested = Vec::new();
         let bind = |(at, item): (usize, &Item)| {
             let doubt = match item.origin.source {
                 IdSource::Transaction => Doubt::UsedTransactionId,
@@ -58,9 +59,37 @@ impl Run<'_> {
             // Release 0.3.0 sent an id that is made from the name with only the name's claim.
             let of_file = versions.iter().find(|it| at < it.content.count).map(|it| it.claimed);
             let of_file = of_file.filter(|_| item.origin.source.is_made());
-            Ok(beside.and(own).map(|claimed| claimed.map(|own| of_file.unwrap_or(own))))
+            let own = own.map(|claimed| claimed.map(|own| of_file.unwrap_or(own)));
+            contested.extend(beside.is_err().then_some((at, own)));
+            Ok(beside.and(own))
         };
-        items.iter().enumerate().map(bind).collect()
+        let mut bindings: Vec<_> =
+            items.iter().enumerate().map(bind).collect::<Result<_, Error>>()?;
+        if !contested.is_empty() {
+            Box::pin(self.keep_earlier_payments(contested, &mut bindings)).await?;
+        }
+        Ok(bindings)
+    }
+
+    /// A row that was paid under its UETR before anything else took its `TxId` stays paid, and so keeps its other binding.
+    async fn keep_earlier_payments(
+        &self,
+        contested: Vec<(usize, Binding)>,
+        bindings: &mut [Binding],
+    ) -> Result<(), Error> {
+        let paid = self.find_many(self.ids_of(contested.iter().map(|(at, _)| *at)), true).await?;
+        let bare =
+            paid.keys().filter_map(|at| Some((*at, self.file.items[*at].origin.id_without_uetr?)));
+        let rivals = self.find_many(bare.collect(), true).await?;
+        for (at, binding) in contested {
+            if let (Some(own), Some(rival)) = (paid.get(&at), rivals.get(&at))
+                && own.decision.place < rival.decision.place
+                && self.is_same(at, &own.operation)
+            {
+                bindings[at] = binding;
+            }
+        }
+        Ok(())
     }
 
     /// Records for ever that the file was sent late, if it is. It is [`Error::TooOld`] if such a run is past

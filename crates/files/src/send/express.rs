@@ -130,7 +130,7 @@ impl Express {
                 Err(Error::Conflict) => return Ok(None),
                 claimed => named_at = Some(claimed?.place.height),
             }
-            bindings = run.bindings(answers, &[])?;
+            bindings = run.bindings(answers, &[]).await?;
         }
         // A date rules out older history only if no attempt is recorded before it.
         let created = file.created.unwrap_or(Timestamp::MIN);

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::Timestamp;
 use kestrel_client::{Error, Recorded};
-use kestrel_types::{Height, Operation, PaymentId, RulesVersion};
+use kestrel_types::{Height, Operation, PaymentId, Place, RulesVersion};
 
 use super::{Run, SendError, age, claim, unclaimed::Link};
 use crate::FileError;
@@ -56,12 +56,18 @@ impl Run<'_> {
 
     /// Whether the ledger has each row just as it is now, and as no other customer's.
     pub(super) async fn is_all_recorded(&self) -> Result<bool, Error> {
+        Ok(self.all_recorded_by().await?.is_some())
+    }
+
+    /// If so, the last of their places.
+    pub(super) async fn all_recorded_by(&self) -> Result<Option<Place>, Error> {
         let (items, found) = (&self.file.items, self.find_rows().await?);
         let is_own = |(at, it): (&usize, &Recorded)| {
             let origin = &items[*at].origin;
             self.is_same(*at, &it.operation) && !(origin.source.is_made() && origin.is_payer_pooled)
         };
-        Ok(found.len() == items.len() && found.iter().all(is_own))
+        let last = found.values().map(|it| it.decision.place).max();
+        Ok(last.filter(|_| found.len() == items.len() && found.iter().all(is_own)))
     }
 
     /// The first claim of each kind of row that release 0.3.0 would have sampled from this message.
