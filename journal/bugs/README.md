@@ -667,6 +667,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
+| [An undated first block made the disk seem to last far longer](storage/undated-first-block-hides-growth.md) | fixed |
 
 ## Tests
 
