@@ -19,4 +19,4 @@ On a quiet 32-core VM (AMD EPYC), three runs each with new seeds, at the default
 
 **The p99 of `ordered` and `serial` here is not a fair figure for them.** The gateways' throttle took their longer way for
 a queue and held the heaviest members back (see [backpressure](../decisions/backpressure.md)). Their medians are sound. The comparison
-of the three pipelines in [performance](../../docs/performance.md) was made after that was mended.
+of the three pipelines in [the plots of 0.2.0](release-0-2.md#the-plots) was made after that was mended.
