@@ -86,7 +86,7 @@ The kernel gave the whole run a fixed share of the cores. While the three loaded
 The stall began 2 s after the starts, and 12 s before any of the three opened a link, so it was not their catching up. The same fault in minute 13 cost at most 1.3 s.
 
 A first trial had about half the cores that it needed. After a pause of its leader, members kept moving between gateways, the rate fell as low as 25 a second, and it had not recovered a minute later.
-The emulated network was starved too. That resembles [a known issue](../bugs/clients/overloads-that-drain-too-slowly.md#members-that-move), and was not traced.
+The emulated network was starved too. That resembles [a known issue](../bugs/clients/overloads-that-drain-too-slowly.md), and was not traced.
 
 A killed replica served again after 8 to 19 s, or 16 to 31 s when three started together. An emptied one took 19 and 23 s. On this machine those say nothing of the target of 5 s.
 
