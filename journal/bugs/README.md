@@ -701,6 +701,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 | [A case assumed that packs are written in order](tests/case-assumed-an-order-of-packs.md) | fixed |
 | [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
+| [The outside check called a batch reordered when one request had been decided before](tests/rival-that-is-a-copy.md) | fixed |
 | [The case of a slow uplink needs its whole load in the first five seconds](tests/slow-uplink-case-needs-its-load-at-once.md) | fixed |
 | [A test read the status twice, and expected the same answer](tests/status-read-twice.md) | fixed |
 
