@@ -11,8 +11,11 @@ use kestrel_types::Header;
 const MILESTONES_SKIPPED_MAX: u128 = 15;
 /// A load of more milestones than this in a period is *heavy*. By default that is 280,000 requests a second.
 const HEAVY_MILESTONES: u128 = 4;
-/// A snapshot is put off for at most so many periods, which bounds the log and a restart's replay.
-const PERIODS_MAX: u32 = 6;
+/// With so many rows, half of that is heavy. A snapshot of them can slow a heavy load down so far, and must not thereby
+/// bring on the next.
+const VAST_ROWS: u64 = 1 << 27;
+/// A heavy load puts a snapshot off for at most so many milestones, which bounds the log and a restart's replay.
+const HEAVY_MILESTONES_SKIPPED_MAX: u128 = 80;
 
 /// Snapshots fall on *milestones*. Each request and each block is a fraction of the way to the next
 /// one, because each costs a restart some time to replay.
@@ -55,10 +58,11 @@ impl Schedule {
     fn is_too_costly(&self, [last, header]: [&Header; 2], rows: u64) -> bool {
         let requests = u128::from(header.requests_total.saturating_sub(last.requests_total));
         let passed = Duration::from_micros(header.time.0.saturating_sub(last.time.0));
-        let heavy = HEAVY_MILESTONES * u128::from(self.requests);
+        let milestone = u128::from(self.requests);
+        let heavy = HEAVY_MILESTONES * milestone / if rows < VAST_ROWS { 1 } else { 2 };
         // Replicas may count the rows some blocks apart.
         requests < 1 << rows.max(1).ilog2()
-            && passed < self.period * PERIODS_MAX
+            && requests < HEAVY_MILESTONES_SKIPPED_MAX * milestone
             && requests * self.period.as_micros() > heavy * passed.as_micros()
     }
 
@@ -128,8 +132,11 @@ mod tests {
             ("the daily peak, with a full table of ids", 120_000, 2000, 37_000_000, 39),
             ("a large ledger at that peak", 120_000, 2000, 283_000_000, 39),
             ("one for each 33 million requests", 500_000, 2000, 43_000_000, 8),
-            ("one in 90 s", 1_000_000, 2000, 283_000_000, 6),
-            ("a stuck clock", 1_000_000, 0, 283_000_000, 2),
+            ("one for each 84 million", 1_000_000, 2000, 283_000_000, 7),
+            ("the same if a slow disk holds the load back", 400_000, 2000, 283_000_000, 2),
+            ("and if a snapshot holds it back further", 200_000, 2000, 283_000_000, 1),
+            ("but not for a smaller state", 200_000, 2000, 43_000_000, 39),
+            ("a stuck clock", 1_000_000, 0, 283_000_000, 7),
         ] {
             assert_eq!(snapshots(Schedule::default(), rate, block_us, rows), expected, "{what}");
         }
