@@ -11,7 +11,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [Three overloads no longer recover in time](clients/overloads-that-drain-too-slowly.md) | open |
+| [A member stays at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -131,7 +131,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
-| [Three overloads no longer recover in time](clients/overloads-that-drain-too-slowly.md) | open |
+| [Members' moves prolonged an overload](clients/overloads-that-drain-too-slowly.md) | fixed |
 | [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
@@ -139,6 +139,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
+| [A Python client's read raised `KeyError` when its replica's link closed](clients/read-pings-a-closed-link.md) | fixed |
 | [A refused name became too old](clients/refused-name-past-retention.md) | fixed |
 | [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
 | [A retired logbook called a name refused that its copy had paid](clients/retirement-hides-that-a-refused-name-was-paid.md) | fixed |
@@ -147,6 +148,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
 | [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
+| [A member stays at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 | [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | fixed |
@@ -693,6 +695,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T18: the storm's judge rejected true errors after a recovery](tests/T18-judge-rejects-a-void-token.md) | fixed |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [T20: a member's address became known only after its first answer](tests/T20-address-known-too-late.md) | fixed |
+| [T21: the storm forbade a restart that the runbook describes](tests/T21-storm-forbids-a-documented-restart.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 | [A case assumed that packs are written in order](tests/case-assumed-an-order-of-packs.md) | fixed |
 | [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
