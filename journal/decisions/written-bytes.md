@@ -26,9 +26,12 @@ Under a heavy load most rows change between two layers, so each snapshot is near
 |---|---|
 | A period of 60 s for all | The daily peak's restart would replay 7 million operations, and miss its 5 s. |
 | A share of the bytes written | Replicas would pick different heights, by what each happened to write. |
-| **Above 280,000 requests a second, wait for as many requests as there are rows, or 90 s** | Chosen. A snapshot then costs a request about one row. Lighter loads and small states keep their schedule. |
+| Above 280,000 requests a second, wait for as many requests as there are rows, or 90 s | Chosen at first. A snapshot then costs a request about one row. But where a slow disk holds the load back, 90 s are far fewer requests, and [the snapshots filled that disk](../measurements/national-at-full-size.md#the-second-snapshot). |
+| Wait for a quarter of the rows at any load | A large ledger's restart at the daily peak would replay up to 67 million operations. |
+| Count 140,000 a second as heavy for every state | One file of a million beside the daily peak would put a snapshot off for 50 s. |
+| **As at first, but for at most 84 million requests in place of 90 s. From 134 million rows on, 140,000 a second are heavy** | Chosen. The lower rate is there because such a snapshot can itself slow the load to under 280,000, by calculation, and so bring on the next. Lighter loads and small states keep their schedule. |
 
-A seal's snapshot now also counts as the last one, so no other follows it at once. The price is a national replica's replay of up to 90 million operations, about a minute, and 12 GB of log. The schedule has a unit test, and **its gain has not been measured.**
+A seal's snapshot now also counts as the last one, so no other follows it at once. The price is a national replica's replay of up to 84 million operations, about a minute, and 12 GB of log. Loads between those rates and a million now pay that price too. The schedule has a unit test.
 
 ## What stands in the way
 
