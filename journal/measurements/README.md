@@ -12,6 +12,7 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 - [Details, lanes and the index of ids, against 0.3.0](details-lanes-and-the-index.md). The replicas take up to a tenth less CPU time, and every target is still missed. With 500 million older ids, the daily peak has a p99 of 8 to 11 s, which was [traced later](../decisions/id-reads.md) to the shared disk.
 - [The fixes of 0.4.0 and the lean benchmark, against 0.3.0](fixes-and-the-lean-benchmark.md). The release build is nearly halved and the peak is as before. Signed offers on capped links, and a step to a million, measured slower, which was [the load generator's fault](../decisions/lean-benchmark.md#too-few-lanes).
 - [Half an hour with an archiver, a rising floor and faults](half-an-hour-with-an-archiver.md). Seven replicas answered 27.8 million operations rightly through 19 faults, with flat memory, log and history. Snapshots and their open files grew for the whole run, and stop only when the table of ids has wrapped. Latency is not shown to be flat, since the machine was overloaded.
+- [The national load at full size, on one machine](national-at-full-size.md). With 250 million accounts every answer is right, but one disk holds four replicas to 495,000 operations a second, and the p99 is a minute. Before a change to the schedule of snapshots, the run filled that disk. With 10 million accounts and no disk, 200,000 a second hold 150 ms.
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
 - [The figures of release 0.2.0](release-0-2.md). Every run behind the manual's figures, beside release 0.1.0 and the first baseline, and where each other target stands.
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
