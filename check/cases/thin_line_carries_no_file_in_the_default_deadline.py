@@ -1,8 +1,10 @@
 # Verdict: fails (found)
-"""As thin_line_never_carries_a_file.py, but with the default deadline, and run again as the command advises.
+"""As thin_line_never_carries_a_file.py, but with the default deadline. One run must pay all of each file.
 
-A batch takes 3.5 s of the line, and the deadline is 10 s. What happens: each run first leaves three gateways
-(`Line::seems_thin`, crates/client/src/protocol/route/line.rs), whose copies still fill the line. So no run pays a row.
+What happens: a run begins with a full batch, and ends if nothing is answered within the deadline of 10 s. The client
+first leaves three gateways (`Line::seems_thin`, crates/client/src/protocol/route/line.rs), whose copies share the line.
+Three copies of a batch of the first file take 10.5 s, so a run sometimes pays some rows. The verdict does not rest on
+that: one copy of any later file's batch takes 19 s. There are several, since a pause of the client can split a batch.
 With --control the line is a hundred times as fast.
 """
 
@@ -11,10 +13,17 @@ from pathlib import Path
 from files_kit import CONTROL, Office, verdict
 from rust_kit import ThinLine
 
+# The rows of each file, and the bytes of each row's details.
+FILES = [(3000, 0)] + [(1024, 500)] * 4
+
 office = Office(replicas=3).open()
 line = ThinLine(office, 25_600 if CONTROL else 256)
-rows = "".join(f"wage-{nth},101,201,0.01,{nth:060}\n" for nth in range(3000))
-Path("wages.csv").write_text("id,from,to,amount,reference\n" + rows)
-for _ in range(2):
-    office.attempt(f"file send wages.csv --message-id wages --total 30.00 --profile {line.profile}", 1)
-verdict(office.gained(201) == 0 and f"two runs have sent {line.carried['up']} bytes, and no row is paid")
+for number, (count, details_bytes) in enumerate(FILES):
+    name, before = f"wages-{number}", office.gained(201)
+    rows = "".join(f"{name}-{nth},101,201,0.01,{nth:060},{'x' * details_bytes}\n" for nth in range(count))
+    Path("wages.csv").write_text("id,from,to,amount,reference,details\n" + rows)
+    options = f"--message-id {name} --total {count / 100:.2f} --profile {line.profile}"
+    code, _ = office.attempt(f"file send wages.csv {options}", 1)
+    if (code, paid := office.gained(201) - before) != (0, count):
+        verdict(f"a run exits with {code} and has paid {paid} rows of {count}, with {line.carried['up']} bytes sent")
+verdict()

@@ -29,5 +29,9 @@ At first the doubling outlasted a reply, and an independent test had failovers a
 
 ## What remains
 
-A later independent test kept the default deadline of 10 s. The three abandoned copies then fill the line until the run ends, so no run pays a row. `thin_line_carries_no_file_in_the_default_deadline.py` is expected to fail.
+A later independent test kept the default deadline of 10 s. The three abandoned copies then fill the line until the run ends, so a run seldom pays a row. `thin_line_carries_no_file_in_the_default_deadline.py` is expected to fail.
 `file send` could begin with a few rows, and send more as answers come. That was not attempted.
+
+That case first counted the bug as fixed if two runs paid any row, and so it held once in CI. Three copies of a batch take 10.5 s of the line, which is only 5% over the deadline.
+Side by side on five busy cores it held 2 times in 20, both at aebb9ef3 and at e98f2fa7, and a lucky run paid about 1,024 rows of 3,000.
+It now demands that one run pay all of that file, and then of four more whose batch alone takes 19 s. It failed 20 times in 20, and so did those four files without the first. With `--control` it holds.
