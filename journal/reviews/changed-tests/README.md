@@ -71,6 +71,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [A rebuilt replica takes the operator's copy](rebuilt-replica-takes-the-operators-copy.md).
 - [Recoveries name what they give up](recoveries-name-their-losses.md).
 - [Tests that changed when renaming stopped changing ids](renamed-messages.md). One case expected a renamed message to pay rows whose ids were in use. It now expects a refusal.
+- [The restart that a storm excuses](restarts-in-a-storm.md).
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
 - [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.
