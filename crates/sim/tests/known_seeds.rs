@@ -35,6 +35,12 @@ fn latency_returns_to_normal_after_a_leader_was_paused_in_an_overload() {
     assert_eq!(failures(&[605, 1034, 1531, 1539]), []);
 }
 
+/// While the lead moves, a third replica sends a few members to a far gateway, and is then hung up on.
+#[test]
+fn members_come_back_from_a_far_gateway_that_a_third_replica_advised() {
+    assert_eq!(failures(&[1304]), []);
+}
+
 /// Two stale rejections arrive after a follower's acknowledgement, and only that follower is left. That was so
 /// when it failed. The workload has changed since, so a test of the replica's `order` module holds the case.
 #[test]
