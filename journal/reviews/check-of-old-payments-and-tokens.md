@@ -24,7 +24,7 @@ The check was independent of the code. It ran what [the check before it](check-o
 
 | Part | How it was checked |
 |---|---|
-| An observer's reads from the archive | Random lookups, receipts, statements and days were asked of a voter, as parties, strangers and the operator. They were asked again of an observer while the floor rose in 13 steps and the observer was killed and its outline damaged. Six runs compared 8,920 answers. They covered an outline that is ahead of the floor, one that is trimmed by age, and one with volumes and files of ids. `observer_answers_old_payments_as_the_voters_did.py` keeps a small form of this |
+| An observer's reads from the archive | Random lookups, receipts, statements and days were asked of a voter, as parties, strangers and the operator. They were asked again of an observer while the floor rose in 13 steps and the observer was killed and its outline damaged. Six runs compared 8,920 answers, of which 1,023 were rightly too old for a trimmed outline. They covered an outline that is ahead of the floor, one that is trimmed by age, and one with volumes and files of ids. `observer_answers_old_payments_as_the_voters_did.py` keeps a small form of this |
 | Returns by a presented receipt | For each of 212 old payments, six returns raced at three voters, one of which restarted now and then. They stopped exactly at the payment, and no stranger's receipt was taken. The sum also held across a recovery and a restore |
 | Blocks that a recovery gave up | An observer's outline held them. It never showed them afterwards, and no voter took their receipts |
 | The export | From the archive, cut off and resumed 40 times in each of four runs, it gave the rows that the voters had given. CSV had the same cells |
