@@ -9,6 +9,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 <!-- `check/docs --write` generates the rest of this page. -->
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
+- [A repeat's earlier place within a batch](a-repeat-within-a-batch.md).
 - [Lists that an answer leaves out, in Java](absent-lists-in-java.md). The check that a generated client keeps all of every answer now lets `notices` and `closes` come back as empty lists where the answer had neither. An independent check found it as strict as before.
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [Tests that the announced growth changed](announced-growth.md).
@@ -105,4 +106,5 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).
+- [Whole files on a thin line](whole-files-on-a-thin-line.md).
 - [The tests of W11 and V4 move to the archiver](wrong-results-move-to-the-archiver.md).
