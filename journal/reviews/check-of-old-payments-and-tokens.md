@@ -33,4 +33,6 @@ The check was independent of the code. It ran what [the check before it](check-o
 | The last change to flow control, the schedule of snapshots, and the log's zeros and early sync | Read |
 | Approvers' keys in a token | Read. They sign through the code that the command line uses |
 
+A second fix lets the original of a refused copy keep its outcome. It was read, and held for 83 copies under 51 kills.
+
 The first runs of the comparison objected to searches whose `since` was a time after the payment. A voter ignores such a time within its retained history, and an observer applies it below the floor. Both are allowed, so the comparison was corrected.
