@@ -7,6 +7,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 
 - [Changing the voters](changing-voters.md). No payment was lost or answered wrongly. `status` could call a released voter erasable while it held the only copies of some history, and an interrupted `salvage --from` left no mark. Both are fixed. So is the wait of a second at a change.
 - [The check of details, the rule of doubt and the index of ids](check-of-details-and-doubt.md). Aimed cases found nine bugs, of which two paid twice and one reported a payment that was never made. All are fixed, but for one stated limit. No record of clients under faults showed a lost payment, a second one or a wrong answer.
+- [The check of old payments, keys in tokens and the last fixes of 0.4.0](check-of-old-payments-and-tokens.md). Aimed cases found that a damaged outline was never made again, and reproduced the connector's second payment of a prompt copy. Both are fixed.
 - [The first check of the promises of release 0.2.0](check-of-release-0-2.md). Two promises were broken, and both have since been fixed. No payment was lost or answered wrongly. The judge had become more lenient in four places, of which three are tightened.
 - [The last check of the promises of release 0.3.0](check-of-release-0-3.md). No record that could be judged showed a lost or a second payment. One storm left a record that could not be judged.
 - [The check of the redesigns of release 0.4.0](check-of-release-0-4.md). Aimed cases found ten bugs, of which four paid twice or used one credit twice. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
@@ -19,6 +20,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [Following the manual from a fresh clone](following-the-manual.md). The guides and the runbook for a lost site work, and no slip lost or doubled money. Copied `curl` lines could give a signing key away, and three pieces of advice in an emergency were wrong. All are fixed.
 - [The fourth check of release 0.2](fourth-check-of-release-0-2.md). Aimed cases found four bugs, of which two paid twice. All four are fixed. On the final code no answer was wrong, at a million transfers a second too, but one run gave up waiting for a flood.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
+- [The last check of the promises of release 0.4.0](last-check-of-release-0-4.md). Sixteen recorded runs with 2,284,652 calls showed no lost payment, no second one and no wrong data. Four runs failed: one showed a wrong error of a statement, which is open, and three were too slow for reasons given here.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [The new fault seeds of release 0.2.0](new-seeds-of-release-0-2.md). Of 200,000 new seeds, 12 failed. None lost a payment or gave a wrong answer.
 - [The new fault seeds of release 0.3.0](new-seeds-of-release-0-3.md). The failures showed six new bugs. One lets a restored machine go unnoticed, one ends holds late, and four stall or restart a sound replica. Results differed only after a machine was restored with its memory. Five failures are not explained.
