@@ -202,20 +202,24 @@ impl Service {
             limit => limit.min(STATEMENT_ENTRIES_MAX),
         };
         let bounds = request.clone();
-        let read = move |history: &History| {
+        let read = move |history: &History| loop {
             let (from, through) = period(history, &bounds, height)?;
+            // No one balance would be right for both ends of such a period.
+            if from > (Place { height: through.next(), index: 0 }) {
+                return Ok(None);
+            }
             let (known, limit) = ((height, account.balance), limit as usize);
             let query = StatementQuery { account: account.id, from, through, limit, known };
-            // No one balance would be right for both ends of such a period.
-            let is_inverted = from > Place { height: through.next(), index: 0 };
             let page = if bounds.with_details() {
                 History::statement_with_details
             } else {
                 History::statement
             };
-            (!is_inverted)
-                .then(|| Ok((from.height, history.statement_reaching_back(&query, page)?)))
-                .transpose()
+            match history.statement_reaching_back(&query, page) {
+                // A period with no start begins at the floor, which has risen meanwhile.
+                Err(Unavailable::Expired { .. }) if period(history, &bounds, height)?.0 > from => {}
+                page => return Ok(Some((from.height, page?))),
+            }
         };
         let inverted = Invalid("the period begins after its end, or after the newest block");
         let (first, mut page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
