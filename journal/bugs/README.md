@@ -553,6 +553,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A snapshot that was put back stayed lost](retention/snapshot-put-back-stays-lost.md) | fixed |
 | [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
 | [A statement that ended just below the floor was empty](retention/statement-ends-just-below-the-floor.md) | fixed |
+| [A statement with no start was too old while the floor rose](retention/statement-while-the-floor-rises.md) | fixed |
 | [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
 | [An acceptance that was too old paid after a failover](retention/too-old-acceptance-pays.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |

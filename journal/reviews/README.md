@@ -20,7 +20,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [Following the manual from a fresh clone](following-the-manual.md). The guides and the runbook for a lost site work, and no slip lost or doubled money. Copied `curl` lines could give a signing key away, and three pieces of advice in an emergency were wrong. All are fixed.
 - [The fourth check of release 0.2](fourth-check-of-release-0-2.md). Aimed cases found four bugs, of which two paid twice. All four are fixed. On the final code no answer was wrong, at a million transfers a second too, but one run gave up waiting for a flood.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
-- [The last check of the promises of release 0.4.0](last-check-of-release-0-4.md). Sixteen recorded runs with 2,284,652 calls showed no lost payment, no second one and no wrong data. Four runs failed: one showed a wrong error of a statement, which is open, and three were too slow for reasons given here.
+- [The last check of the promises of release 0.4.0](last-check-of-release-0-4.md). Sixteen recorded runs with 2,284,652 calls showed no lost payment, no second one and no wrong data. Four runs failed: one showed a wrong error of a statement, which has since been fixed, and three were too slow for reasons given here.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [The new fault seeds of release 0.2.0](new-seeds-of-release-0-2.md). Of 200,000 new seeds, 12 failed. None lost a payment or gave a wrong answer.
 - [The new fault seeds of release 0.3.0](new-seeds-of-release-0-3.md). The failures showed six new bugs. One lets a restored machine go unnoticed, one ends holds late, and four stall or restart a sound replica. Results differed only after a machine was restored with its memory. Five failures are not explained.

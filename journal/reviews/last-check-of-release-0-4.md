@@ -1,6 +1,6 @@
 # The last check of the promises of release 0.4.0
 
-**Summary:** Sixteen recorded runs with 2,284,652 calls showed no lost payment, no second one and no wrong data. Four runs failed: one showed a wrong error of a statement, which is open, and three were too slow for reasons given here.
+**Summary:** Sixteen recorded runs with 2,284,652 calls showed no lost payment, no second one and no wrong data. Four runs failed: one showed a wrong error of a statement, which has since been fixed, and three were too slow for reasons given here.
 
 The check was independent of the code. It ran on commit `1cc8814b`, built without LTO, with new seeds. Each run had three or four cores of an overloaded machine, so its times mean little. [The aimed cases](check-of-old-payments-and-tokens.md) came before it.
 
@@ -39,7 +39,7 @@ Five repeats got their true outcome just after the floor had passed them, which 
 ## The four failures
 
 **A statement with no start can fail as too old while the floor rises.** Its period ended at 18,731, and the floor rose from 14,707 to 17,122 during the call. The gateway chooses the first retained height, and its read then meets the new floor. A search tries again in that case, and a statement does not.
-A script reproduced it in 6 of 1,393 reads beside 307 rises of the floor. Nothing wrong is shown, and the next call gets the page. It was found too late to be fixed, and has no case, since it needs a race. Whether 0.3.0 has it was not established.
+A script reproduced it in 6 of 1,393 reads beside 307 rises of the floor. Nothing wrong is shown, and the next call gets the page. It has since been [fixed, and has a case](../bugs/retention/statement-while-the-floor-rises.md). Whether 0.3.0 has it was not established.
 
 **Two emptied replicas took 124 s to catch up, where the check allows 120.** They were under 16,384 blocks behind, so each pulled all 30,000 blocks, about 67 MB, while the load went on. That is 4.5 Mbit/s each, and catching up may use a tenth to half of the configured 15.
 So the setting explains the time, by arithmetic. The run was not repeated, nor compared with an earlier build.
