@@ -1,6 +1,6 @@
 # Clocks that were ahead and were corrected stalled the ledger
 
-**Status:** fixed, but for voters that restart meanwhile.
+**Status:** fixed, but for voters that restart meanwhile or never hear those clocks.
 
 Simulator seed 19476 found this, and a test of the known issues repeated it on real processes. With three replicas down, the leader cut a block while all clocks were an hour ahead. It arrived after their correction, so the voters took it for a stolen leader's. No other replica could be elected.
 
@@ -12,3 +12,5 @@ To judge a leader only by a majority of the other clocks would never stall a bar
 
 The tests are `corrected_clocks_stall_the_ledger.py` and `a_block_from_clocks_that_were_all_ahead_is_accepted_after_their_correction`.
 What remains is shown by `voters_that_restart_after_the_correction_refuse_that_block_until_no_four_agree`, and the simulator's operator still follows the runbook for it.
+
+No restart is needed if the clocks are ahead so briefly that a voter never hears a majority of them. Plain seed 914085347 [shows that](../../reviews/new-seeds-of-release-0-4.md), in `every_seed_that_is_known_to_fail_still_does`.
