@@ -36,6 +36,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
+| [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
@@ -670,6 +671,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
+| [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 | [An undated first block made the disk seem to last far longer](storage/undated-first-block-hides-growth.md) | fixed |
