@@ -1,6 +1,6 @@
 # The new fault seeds of release 0.4.0
 
-**Summary:** Of the first 139,250 new seeds to finish, seven failed. Two are new bugs, of which one stalls and one refuses a start and is not explained. Two are a known bug, and three are stated limits. None showed a lost payment or a wrong answer.
+**Summary:** Of the first 152,250 new seeds to finish, seven failed. Two are new bugs, of which one stalls and one refuses a start and is not explained. Two are a known bug, and three are stated limits. None showed a lost payment or a wrong answer.
 
 The seeds are plain ones from 914,000,000, and the build is `e98f2fa7`. No harder family was part of this run. Someone who wrote none of the code traced each failure.
 `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one. A run ends at its first violation, so it does not show what would have followed.
