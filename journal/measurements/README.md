@@ -1,6 +1,6 @@
 # Measurements
 
-These runs are of earlier commits. [Performance](../../docs/performance.md) has the current figures.
+Each page names the commits that ran. [Performance](../../docs/performance.md) has the current figures.
 
 <!-- `check/docs --write` generates the rest of this page. -->
 
@@ -14,7 +14,8 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 - [Half an hour with an archiver, a rising floor and faults](half-an-hour-with-an-archiver.md). Seven replicas answered 27.8 million operations rightly through 19 faults, with flat memory, log and history. Snapshots and their open files grew for the whole run, and stop only when the table of ids has wrapped. Latency is not shown to be flat, since the machine was overloaded.
 - [The national load at full size, on one machine](national-at-full-size.md). With 250 million accounts every answer is right, but one disk holds four replicas to 495,000 operations a second, and the p99 is a minute. Before a change to the schedule of snapshots, the run filled that disk. With 10 million accounts and no disk, 200,000 a second hold 150 ms.
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
-- [The figures of release 0.2.0](release-0-2.md). Every run behind the manual's figures, beside release 0.1.0 and the first baseline, and where each other target stands.
+- [The figures of release 0.2.0](release-0-2.md). That release's figures and plots with every run, beside release 0.1.0 and the first baseline, and where each other target stands.
+- [The figures of release 0.4.0](release-0-4.md). The daily peak has a p99 of 129 to 135 ms, against a target of 130. Signed offers without details meet their 128, and 10,000 members take 0.5 s where 0.3.0 took 11 to 14. Every other target that was timed is missed, and a starved gateway now costs over 600 ms.
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
 - [Seven replicas on one disk](seven-replicas-on-one-disk.md). The seconds of `aged` and `rebuild` come from a virtual disk that takes about 8 GB of new blocks quickly, and then 450 to 500 MB/s. Seven replicas need 430 before any snapshot, and almost none of that is waste. With data in memory, a rebuild's longest wait is 388 ms.
 - [Short blocks and the table verifier](short-blocks-and-tables.md). Against `ce20f80f`, signed load and the others' wait beside a file are better, a million with references is worse in two runs of three, and the peak is unchanged.
