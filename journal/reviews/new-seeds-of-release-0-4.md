@@ -1,8 +1,8 @@
 # The new fault seeds of release 0.4.0
 
-**Summary:** Of the first 152,250 new seeds to finish, seven failed. Two are new bugs, of which one stalls and one refuses a start and is not explained. Two are a known bug, and three are stated limits. None showed a lost payment or a wrong answer.
+**Summary:** Of 200,000 new seeds, eight failed. Three show two new bugs, of which one stalls and one refuses a start and is not explained. Two are a known bug, and three are stated limits. None showed a lost payment or a wrong answer.
 
-The seeds are plain ones from 914,000,000, and the build is `e98f2fa7`. No harder family was part of this run. Someone who wrote none of the code traced each failure.
+The seeds are plain ones from 914,000,000, and the build is `e98f2fa7`. No harder family was part of this run. Someone who wrote none of the code traced each failure but the last.
 `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one. A run ends at its first violation, so it does not show what would have followed.
 
 ## The failures
@@ -16,6 +16,7 @@ The seeds are plain ones from 914,000,000, and the build is `e98f2fa7`. No harde
 | 914133130 | New bug: a start is refused | [Its own files are called foreign](../bugs/storage/own-history-files-are-called-foreign.md) | Replica 1 loses both small files of its history, and a start is interrupted. The next finds two salts. | Not explained |
 | 914133863 | Open bug | Pulls of two blocks | Replica 2 pulls two or three blocks at a time, and stays hundreds behind a ledger that gains about 100 a second. | Probable. Only its heights and last pulls were read |
 | 914134444 | Stated limit | Backlog | Gateways of 2 KiB refuse 4,847 calls. Every member is answered throughout, the calls fall from 280 a second to 100, and 20 errands are left. | Probable. The open errands were not identified |
+| 914186257 | A start is refused | Probably that of 914133130 | Replica 0 stops with the same message. | Not explained. Only the message was read |
 
 The known issues said that a stall after corrected clocks needs voters that have restarted since the correction. In 914085347 none had. One ran throughout, and two started behind a partition while the clocks were ahead.
 

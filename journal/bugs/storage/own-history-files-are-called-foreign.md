@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In plain seed 914133130, replica 1 refused to start, saying that `history-manifest` and `history-floor-0` come from different data directories. No single file had been copied in. The run showed no wrong answer and no lost payment.
+In plain seed 914133130, replica 1 refused to start, saying that `history-manifest` and `history-floor-0` come from different data directories. No single file had been copied in. The run showed no wrong answer and no lost payment. Seed 914186257 ends with the same message.
 
 ## Cause
 
