@@ -63,3 +63,17 @@ With no interval and no work the p99 would be the floor of 115 ms. By halving, t
 ## Wrong guesses
 
 We expected the leader's rule of twice the execution time to cancel the shorter interval. It did not, and without it the p99 was no better.
+
+## What it costs beside a starved gateway
+
+This was measured after the choice, and counts against it. One replica is starved of CPU time at the daily peak (`--seconds 24 --fault 4:slow:2`). The three variants ran in turn on a quiet machine without IFMA, with 16 code generation units and at most 2.2% steal.
+No answer was wrong or missing. The targets are a p99 of 250 ms and a longest wait of 600.
+
+| Build | p99, ms | Longest wait, ms |
+|---|---|---|
+| `aebb9ef3`, before this rule and the fixes to members' moves | 507, 356, 241 | 977, 573, 569 |
+| `054c98f2` | 391, 333, 419 | 709, 724, 587 |
+| That, with `tuning.block_interval_us = 4000` | 179, 209, 214 | 561, 545, 516 |
+
+Only the longer interval met both targets, and it did so each time. It always ran last, so an effect of the order is not ruled out. Our guess is that twice as many blocks cost the starved replica what little time it has.
+The next thing to try is to keep the longer interval while any peer keeps stalling. The default was not changed, since no time was left to test that.
