@@ -1,8 +1,8 @@
 # Verdict: holds (upgrade)
-"""Follows the upgrade guide from the real program of release 0.3.0, while members pay by number and by id.
+"""Follows the upgrade guide from the real program of release 0.4.0, while members pay by number and by id.
 
 Each replica is upgraded in turn, one is rolled back, and each release rebuilds an empty disk from the other. Then the
-new rules are activated, and a backup that 0.3.0 took is restored. Every payment must settle once, and its repeat must
+new rules are activated, and a backup that 0.4.0 took is restored. Every payment must settle once, and its repeat must
 be given its first place.
 """
 
@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import KESTREL
 from disks_kit import OPENING, Site, transfer, wait_for
 
-PREVIOUS, PAYERS = os.environ["KESTREL_PREVIOUS"], (1, 2, 3, 4)
+PREVIOUS, PAYERS = os.environ["KESTREL_0_4"], (1, 2, 3, 4)
 site = Site(PREVIOUS, replicas=7, init=["--bearer-only"]).found()
 paid, is_over = {member: [] for member in PAYERS}, threading.Event()
 
@@ -86,12 +86,12 @@ def upgrade():
     site.program = KESTREL
     install(PREVIOUS, 3)
     install(PREVIOUS, 3, is_emptied=True)
-    code, said = site.cli("rules", "activate", 4)
+    code, said = site.cli("rules", "activate", 5)
     assert code == 3, said
     install(KESTREL, 3)
-    site.run("rules", "activate", 4)
+    site.run("rules", "activate", 5)
     await_payments()
-    assert json.loads(site.run("rules", "show", "--json"))["rules"] == 4
+    assert json.loads(site.run("rules", "show", "--json"))["rules"] == 5
 
     site.stop(5, how=signal.SIGTERM)
     site.start(5, program=PREVIOUS)

@@ -27,8 +27,11 @@ impl RulesVersion {
     /// The rules of release 0.4.0.
     pub const V4: Self = Self(4);
 
+    /// The rules of release 0.5.0.
+    pub const V5: Self = Self(5);
+
     /// The newest rules of this release.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, except
     /// that a transfer of one minor unit is refused, and that the table of payment ids is full at
