@@ -31,8 +31,8 @@ def shown():
 def check():
     assert pay() == places
     wait_for(lambda: all(shown()["supported_rules"]), "every replica has said which rules it can run")
-    site.run("rules", "activate", 4)
-    assert shown()["rules"] == 4
+    site.run("rules", "activate", 5)
+    assert shown()["rules"] == 5
     assert pay() == places
 
 

@@ -30,7 +30,7 @@ site.stop(2)
 
 code, said = site.cli("roster", "change", "--promote", "10,11")
 assert code == 0 or "rules activate 4" in said, said
-wait_for(lambda: site.run("rules", "show").count("2-4") == 5, "the voters can run rules 4")
+wait_for(lambda: site.run("rules", "show").count("2-5") == 5, "the voters can run rules 4")
 site.run("rules", "activate", 4, "--deadline-ms", 60_000)
 change(site, "--promote", "10,11")
 await_healthy(site, (*FIVE, 10, 11))

@@ -25,7 +25,7 @@ for i in site.all:
     site.start(i)
     assert site.ready(*site.running)
 wait_for(lambda: site.run("roster", "show").count(" yes ") == 5, "all five are ready")
-wait_for(lambda: site.run("rules", "show").count("2-4") == 3, "the voters can run rules 4")
+wait_for(lambda: site.run("rules", "show").count("2-5") == 3, "the voters can run rules 4")
 
 now = site.api(0, "/v1/operator/roster", member=0)
 keys = re.findall('public_key = "(.*)"', (site.dir / "cluster.toml").read_text())

@@ -14,7 +14,7 @@ from grpc_tools import protoc
 ROOT = Path(__file__).resolve().parents[2]
 OPERATOR = 0
 FIRST_OBSERVER = 7
-DETAILS_RULES, TRIAL_RULES = 4, 9999
+DETAILS_RULES, NEWEST_RULES, TRIAL_RULES = 4, 5, 9999
 
 
 def _compile():

@@ -17,7 +17,7 @@ from itertools import count
 from time import monotonic
 
 from ..cluster import REPLICAS
-from ..contract import DETAILS_RULES, TRIAL_RULES
+from ..contract import NEWEST_RULES, TRIAL_RULES
 from ..faults import SLOWDOWN_NS, Faults, GaveUp, others
 from ..load import NO_FLOOD, PATIENCE_S
 from ..proxy import BROKEN, HELD, OPEN
@@ -41,7 +41,7 @@ class Storm(Faults):
             self.recover()
             self.copy_all()
             if self.cluster.previous:
-                for step in self.upgrade_all, self.roll_back_all, partial(self.activate, DETAILS_RULES):
+                for step in self.upgrade_all, self.roll_back_all, partial(self.activate, NEWEST_RULES):
                     until = monotonic() + seconds / 5
                     while monotonic() < until:
                         self.round(kinds, False)
@@ -187,8 +187,6 @@ class Storm(Faults):
                 self.may_fail.discard(replica)
             self.cluster.start(replica, slowdown_ns=self.random.choice([0, 0, 0, SLOWDOWN_NS]))
             self.note("step", f"up {replica}")
-            if self.cluster.previous:
-                self.note("release", json.dumps({"replica": replica, "is_upgraded": replica in self.cluster.upgraded}))
 
     def wake(self, *replicas):
         self.cluster.resume(*(self.paused & set(replicas)))
