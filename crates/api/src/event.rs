@@ -32,7 +32,10 @@ impl From<&LedgerEvent> for pb::Event {
             EventKind::OfferEnded(_, OfferEnd::Rejected(reason)) => {
                 wire.reason = Some(reason.to_string());
             }
-            EventKind::Withdrawn | EventKind::OfferEnded(..) | EventKind::Notified(_) => {}
+            EventKind::Withdrawn
+            | EventKind::PaidOut
+            | EventKind::OfferEnded(..)
+            | EventKind::Notified(_) => {}
         }
         Self { kind: pb::EventKind::from(event.kind).into(), ..wire }
     }
@@ -43,7 +46,7 @@ impl From<EventKind> for pb::EventKind {
     fn from(kind: EventKind) -> Self {
         match kind {
             EventKind::HoldExpired(_) => Self::HoldExpired,
-            EventKind::Withdrawn => Self::Withdrawn,
+            EventKind::Withdrawn | EventKind::PaidOut => Self::Withdrawn,
             EventKind::Offered { .. } => Self::Offered,
             EventKind::OfferEnded(_, OfferEnd::Accepted) => Self::Accepted,
             EventKind::OfferEnded(_, OfferEnd::Rejected(_)) => Self::Rejected,

@@ -118,6 +118,9 @@ pub(crate) struct BookRow {
     pub(crate) withdrawn: i64,
     /// Zero until the settlement of the last close is recorded.
     pub(crate) settled: i64,
+    /// Whether the operator has recorded that nothing was paid for the last close.
+    #[serde(skip)]
+    pub(crate) carries_over: bool,
     /// The open day's payments to others that were [carried](Self::carry) out of the position's counter.
     #[serde(skip)]
     carried: Turnover,
@@ -137,6 +140,7 @@ impl BookRow {
             issued: 0,
             withdrawn: 0,
             settled: 0,
+            carries_over: false,
             carried: Turnover::default(),
         }
     }
@@ -149,6 +153,11 @@ impl BookRow {
     /// What is left to settle of the net debit at the last close.
     pub(crate) fn due(&self) -> i64 {
         self.opening.net_debit.0 - self.settled
+    }
+
+    /// Whether the last close left a position, and nothing says what became of it.
+    pub(crate) fn awaits_record(&self) -> bool {
+        self.opening.net_debit.0 != 0 && self.settled == 0 && !self.carries_over
     }
 
     /// What settlements may yet take from the member's balances. Each day is settled by itself, so a debit of
@@ -223,29 +232,50 @@ impl Row for BookRow {
     }
 
     fn leaf(&self) -> Self::Leaf {
-        let Self { member, currency, opening, sent, received, issued, withdrawn, settled, carried } =
-            *self;
+        let Self {
+            member,
+            currency,
+            opening,
+            sent,
+            received,
+            issued,
+            withdrawn,
+            settled,
+            carries_over,
+            carried,
+        } = *self;
         let [balance, net_debit, issued, withdrawn, settled] =
             [opening.balance.0, opening.net_debit.0, issued, withdrawn, settled]
                 .map(i64::cast_unsigned);
         let (low, high) = (sent as u64, (sent >> 64) as u64);
         leaf(
             [member.0, balance, net_debit, low, high, received, issued, withdrawn, settled],
-            &[&currency.letters()[..], &carried.count.to_le_bytes(), &carried.sum.to_le_bytes()]
-                .concat(),
+            &[
+                &currency.letters()[..],
+                &carried.count.to_le_bytes(),
+                &carried.sum.to_le_bytes(),
+                &[carries_over.into()],
+            ]
+            .concat(),
         )
     }
 
-    /// A book that has carried nothing has the form of rules 3. `issued` is never negative, so its complement announces more.
+    /// Most books have the form of rules 3. Neither `issued` nor `withdrawn` is ever negative, so the complement of the
+    /// first announces carried payments, and that of the second stands for `carries_over`.
     fn encode(&self, _: &Self, bytes: &mut Vec<u8>) {
+        let withdrawn = if self.carries_over { !self.withdrawn } else { self.withdrawn };
+        let row = Self { withdrawn, ..*self };
         match self.carried.count {
-            0 => codec::encode_into(self, bytes),
-            _ => codec::encode_into(&(Self { issued: !self.issued, ..*self }, self.carried), bytes),
+            0 => codec::encode_into(&row, bytes),
+            _ => codec::encode_into(&(Self { issued: !row.issued, ..row }, self.carried), bytes),
         }
     }
 
     fn decode<'a>(_: &Self, bytes: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
-        let (row, rest): (Self, _) = codec::decode_prefix(bytes)?;
+        let (mut row, rest): (Self, _) = codec::decode_prefix(bytes)?;
+        if row.withdrawn < 0 {
+            (row.withdrawn, row.carries_over) = (!row.withdrawn, true);
+        }
         if row.issued >= 0 {
             return Ok((row, rest));
         }

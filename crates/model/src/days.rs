@@ -4,7 +4,7 @@ use kestrel_types::{
     AccountId, Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, EventKind,
     LastClose, LedgerEvent, MemberId, PositionTotals, Reference,
     Refusal::*,
-    Settlement,
+    RulesVersion, Settlement,
     SettlementModel::{self, Net, Prefunded},
 };
 
@@ -49,10 +49,20 @@ impl Model {
     pub(crate) fn close_day(&mut self, date: BusinessDate) -> Verdict {
         let (last, height) = (self.globals.last_close, self.header.height.next());
         let hours = self.header.time.0 / 3_600_000_000;
+        let lacks_record = |it: &crate::Position| match self.models.get(&it.currency) {
+            Some(Net) => {
+                it.today.opening.net_debit.0 != 0 && it.today.settled.0 == 0 && !it.carries_over
+            }
+            Some(Prefunded) => false,
+            None => it.today.settled.0 != 0,
+        };
+        let mut net = self.positions.iter().filter(|it| self.is_net(it.currency));
         refuse_if([
             (last.date.is_some_and(|last| date <= last), DayAlreadyClosed),
             (u64::from(date.0) > (hours + 14) / 24, DayNotBegun),
             (last.height == height, CloseInProgress),
+            (self.has_rules_5() && self.positions.iter().any(lacks_record), PositionsUnsettled),
+            (self.has_rules_5() && net.any(|it| self.payout_passes_cap(it)), DebitCapExceeded),
         ])?;
         self.globals.last_close = LastClose { number: last.number + 1, date: Some(date), height };
         Ok(())
@@ -63,19 +73,23 @@ impl Model {
             (self.open_day(), self.globals.last_close);
         for (position, ended) in self.positions.iter_mut().zip(&positions) {
             position.today = new_day(ended.member, ended.currency, ended.closing);
+            position.carries_over = false;
         }
-        if self.header.rules != kestrel_types::RulesVersion::V2 {
+        if self.header.rules != RulesVersion::V2 && !self.has_rules_5() {
             self.recount_retired();
         }
         for &DayPosition { member, currency, closing, .. } in &positions {
             let size = i128::from(closing.net_debit.0).abs();
             if self.models.get(&currency) == Some(&Prefunded)
-                && !self.would_overflow(currency, size)
+                && (self.has_rules_5() || !self.would_overflow(currency, size))
             {
                 *self.retired.entry(currency).or_default() += size;
                 let position = self.position(member, currency);
                 (position.net_debit, position.today.settled) = (0, closing.net_debit);
             }
+        }
+        if self.has_rules_5() {
+            self.recount_retired();
         }
         let (previous_date, from_height) = (previous.date, previous.height.next());
         let day = Day {
@@ -96,19 +110,29 @@ impl Model {
         for (currency, money) in self.money.clone() {
             let retired = self.retired(currency);
             if self.would_overflow(currency, retired) {
-                let beyond_limits = self.total(currency, |it| {
-                    0.max(
-                        i128::from(it.held.0)
-                            - i128::from(it.balance.0)
-                            - i128::from(it.overdraft.0),
-                    )
-                });
+                let beyond_limits = self.total(currency, beyond_limit);
                 let own = self.positions.iter().filter(|it| it.currency == currency);
                 let funded = own.map(|it| it.net_debit + self.balance_of(it.member, currency));
                 let drift = funded.map(|it| (it - it.clamp(0, money)).abs()).max().unwrap_or(0);
                 self.retired.insert(currency, retired.min(beyond_limits + drift));
             }
         }
+    }
+
+    pub(crate) fn has_rules_5(&self) -> bool {
+        self.header.rules >= RulesVersion::V5
+    }
+
+    pub(crate) fn is_net(&self, currency: Currency) -> bool {
+        self.models.get(&currency) == Some(&Net)
+    }
+
+    /// Whether the member would be further past its cap than it is, once each day's credit had been paid out.
+    fn payout_passes_cap(&self, position: &crate::Position) -> bool {
+        let held = self.held_for_others(position.member, position.currency);
+        let now = position.net_debit + self.awaited_payout(position) + held;
+        let later = 0.max(position.net_debit + credit_of_last_close(position)) + held;
+        later > now && position.cap.is_some_and(|cap| later > cap.0.into())
     }
 
     /// The part of a member's balances that it may not withdraw before it is settled.
@@ -137,12 +161,26 @@ impl Model {
             let credit = unsettled_credit(it);
             it.today.withdrawn.0 > 0 && credit > 0 && credit > self.balance_of(it.member, currency)
         });
-        let is_refused = match (self.models.get(&currency), model) {
-            (Some(Net), Net) | (None | Some(Prefunded), Prefunded) => false,
-            (Some(Net), Prefunded) => is_unsettled,
-            (_, Net) => is_unsettled || is_credit_gone,
+        let is_short = own().any(|it| it.net_debit + self.balance_of(it.member, currency) < 0);
+        let is_overdrawn = self.total(currency, beyond_limit) > 0;
+        let old = self.models.get(&currency).copied();
+        let is_refused = match (self.has_rules_5(), old, model) {
+            (_, Some(Net), Net) | (_, None | Some(Prefunded), Prefunded) => false,
+            (false, Some(Net), Prefunded) => is_unsettled,
+            (false, _, Net) => is_unsettled || is_credit_gone,
+            (true, Some(Net), Prefunded) => is_unsettled || is_overdrawn,
+            (true, Some(Prefunded), Net) => is_unsettled || is_short,
+            (true, None, Net) => is_short,
         };
-        refuse_if([(is_refused, PositionsUnsettled)])?;
+        let is_change = self.has_rules_5() && old != Some(model);
+        refuse_if([
+            (is_change && self.globals.last_close.height > self.header.height, CloseInProgress),
+            (is_refused, PositionsUnsettled),
+            (
+                is_change && model == Net && own().any(|it| self.payout_passes_cap(it)),
+                DebitCapExceeded,
+            ),
+        ])?;
         self.money(currency);
         self.models.insert(currency, model);
         Ok(())
@@ -153,11 +191,14 @@ impl Model {
         settlement: &Settlement,
         account: Option<AccountId>,
     ) -> Verdict {
-        let suits_model = match self.models.get(&settlement.currency) {
-            None => account.is_none(),
-            Some(Prefunded) => false,
-            Some(Net) => account.is_some(),
+        let is_nil = settlement.amount.0 == 0;
+        let suits_model = match (self.models.get(&settlement.currency), account) {
+            (None, None) => !self.has_rules_5(),
+            (Some(Net), None) => self.has_rules_5() && is_nil,
+            (Some(Net), Some(_)) => true,
+            _ => false,
         };
+        let carries_over = is_nil && suits_model && account.is_none() && self.has_rules_5();
         let (Settlement { member, currency, date, .. }, last) =
             (settlement.clone(), self.globals.last_close);
         let known = self.positions.iter().find(|it| (it.member, it.currency) == (member, currency));
@@ -166,16 +207,18 @@ impl Model {
         let (amount, due) =
             (i128::from(settlement.amount.0), i128::from(today.opening.net_debit.0));
         refuse_if([
-            (amount == 0, ZeroAmount),
+            (is_nil && !carries_over, ZeroAmount),
             (self.limits(member).is_none(), UnknownMember),
             (!suits_model, if account.is_some() { WrongSettlementModel } else { ExceedsPosition }),
             (last.date != Some(date), NotLastClose),
             (last.height > self.header.height, CloseInProgress),
             (today.settled.0 != 0, AlreadySettled),
-            (amount * due < 0 || amount.abs() > due.abs(), ExceedsPosition),
+            (known.is_none() || amount * due < 0 || amount.abs() > due.abs(), ExceedsPosition),
         ])?;
         if let Some(account) = account {
             self.move_balance(settlement, account)?;
+        } else if carries_over {
+            self.position(member, currency).carries_over = true;
         } else {
             refuse_if([(self.would_overflow(currency, amount.abs()), SupplyExceeded)])?;
             *self.retired.entry(currency).or_default() += amount.abs();
@@ -194,7 +237,7 @@ impl Model {
             (old.owner != member, NotOwner),
             (old.currency != currency, CurrencyMismatch),
             (
-                self.would_overflow(currency, amount.max(0))
+                amount > 0 && self.would_overflow(currency, amount)
                     || *self.money(old.currency) + amount < 0,
                 SupplyExceeded,
             ),
@@ -209,7 +252,7 @@ impl Model {
         *self.retired.entry(currency).or_default() -= amount;
         self.event = Some(LedgerEvent {
             index: 0,
-            kind: EventKind::Withdrawn,
+            kind: EventKind::PaidOut,
             payer: member,
             payee: member,
             from: account,
@@ -220,6 +263,10 @@ impl Model {
         });
         Ok(())
     }
+}
+
+fn beyond_limit(it: &kestrel_types::Account) -> i128 {
+    0.max(i128::from(it.held.0) - i128::from(it.balance.0) - i128::from(it.overdraft.0))
 }
 
 fn unsettled_credit(position: &crate::Position) -> i128 {

@@ -34,7 +34,7 @@ impl Model {
         let id = id.ok_or(InvalidOffer)?;
         let own = Vec::from_iter(self.offers.iter().filter(|it| it.payer == payer).map(|it| it.id));
         refuse_if([(lifetime_ms == 0 || lifetime_ms > 3_600_000, InvalidLifetime)])?;
-        self.may_pay(payer, transfer)?;
+        self.may_reserve(payer, transfer)?;
         // No ledger here is so crowded that the limit falls.
         let limit = self.offer_limits.get(&payer).copied().unwrap_or(1_048_576);
         refuse_if([

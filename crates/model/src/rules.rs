@@ -125,6 +125,17 @@ impl Model {
         ])
     }
 
+    /// The same for a hold or an offer.
+    pub(crate) fn may_reserve(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
+        self.may_pay(sender, transfer)?;
+        let currency = self.edit(transfer.from).currency;
+        let held = self.held_for_others(sender, currency) + i128::from(transfer.amount.0);
+        let passes_cap = self.position(sender, currency).cap.is_some_and(|cap| held > cap.0.into());
+        let counts =
+            self.has_rules_5() && self.is_net(currency) && self.own(sender, transfer.to).is_none();
+        refuse_if([(counts && passes_cap, DebitCapExceeded)])
+    }
+
     pub(crate) fn is_payable(&self, transfer: &Transfer) -> bool {
         let accounts = self.account(transfer.from).zip(self.account(transfer.to));
         accounts.is_some_and(|(from, to)| {
@@ -161,7 +172,7 @@ impl Model {
             (lifetime_ms == 0 || lifetime_ms > 366 * 86_400_000, InvalidLifetime),
             (self.hold(member, id).is_ok(), HoldExists),
         ])?;
-        self.may_pay(member, transfer)?;
+        self.may_reserve(member, transfer)?;
         let own = self.holds.iter().filter(|hold| hold.member == member).count();
         refuse_if([(own >= self.member(member)?.holds_max as usize, TooManyHolds)])?;
         let Transfer { from, to, amount, .. } = *transfer;
@@ -269,7 +280,7 @@ impl Model {
             Admin::SetOverdraft { account, limit } => {
                 let old = self.unclosed(account)?;
                 let more = i128::from(limit.0) - i128::from(old.overdraft.0);
-                refuse_if([(self.would_overflow(old.currency, more), SupplyExceeded)])?;
+                refuse_if([(more > 0 && self.would_overflow(old.currency, more), SupplyExceeded)])?;
                 let uncovered = |limit: Amount| (-unreserved(&old) - i128::from(limit.0)).max(0);
                 *self.retired.entry(old.currency).or_default() +=
                     (uncovered(limit) - uncovered(old.overdraft)).max(0);
@@ -392,7 +403,7 @@ impl Model {
     }
 
     pub(crate) fn retired(&self, currency: Currency) -> i128 {
-        self.retired.get(&currency).copied().unwrap_or(0)
+        self.retired.get(&currency).copied().unwrap_or(0).min(i64::MAX.into())
     }
 
     pub(crate) fn member(&self, id: MemberId) -> Result<MemberLimits, Refusal> {

@@ -39,8 +39,7 @@ pub struct LedgerEvent {
 pub enum EventKind {
     /// The hold's lifetime elapsed, and its money was released.
     HoldExpired(HoldId),
-    /// The payer took money out of the ledger. The payee is the operator, who pays it out elsewhere. If a net
-    /// settlement has paid it out already, the payer is named twice, and the operator is not told.
+    /// The payer took money out of the ledger. The payee is the operator, who pays it out elsewhere.
     Withdrawn,
     /// An offer was made, and awaits the payee's answer.
     Offered {
@@ -54,6 +53,9 @@ pub enum EventKind {
     /// The payer sent the payee a [notice](LedgerEvent::notice), whose own id is the reference. The two are only its
     /// sender and its reader, and no money is concerned. The API gives such an event as a notice, never as an event.
     Notified(NoticeSummary),
+    /// A net settlement has paid the payer's credit out, and the payer is named twice. The API shows it as a withdrawal,
+    /// so the operator is never told, even of its own: it pays out every withdrawal in its feed.
+    PaidOut,
 }
 
 impl EventKind {
@@ -61,7 +63,7 @@ impl EventKind {
     pub fn code(self) -> &'static str {
         match self {
             Self::HoldExpired(_) => "hold_expired",
-            Self::Withdrawn => "withdrawn",
+            Self::Withdrawn | Self::PaidOut => "withdrawn",
             Self::Offered { .. } => "offered",
             Self::OfferEnded(_, OfferEnd::Accepted) => "accepted",
             Self::OfferEnded(_, OfferEnd::Rejected(_)) => "rejected",
@@ -88,7 +90,7 @@ impl EventKind {
     pub fn payment_id(self) -> Option<PaymentId> {
         match self {
             Self::Offered { id, .. } | Self::OfferEnded(id, _) => Some(id),
-            Self::HoldExpired(_) | Self::Withdrawn | Self::Notified(_) => None,
+            Self::HoldExpired(_) | Self::Withdrawn | Self::Notified(_) | Self::PaidOut => None,
         }
     }
 }
@@ -98,7 +100,8 @@ impl LedgerEvent {
     #[inline]
     pub fn readers(&self) -> impl Iterator<Item = MemberId> + use<> {
         let tells_payer = self.payer != self.payee && !self.kind.is_announcement();
-        [Some(self.payee), tells_payer.then_some(self.payer)].into_iter().flatten()
+        let tells_payee = self.payee != MemberId::OPERATOR || self.kind != EventKind::PaidOut;
+        [tells_payee.then_some(self.payee), tells_payer.then_some(self.payer)].into_iter().flatten()
     }
 
     /// The payment that the money was reserved for.

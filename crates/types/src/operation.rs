@@ -194,8 +194,8 @@ pub enum Admin {
     SetOfferLimit { member: MemberId, offers_max: u32 },
     /// Ends the business day with this request's block, and gives it a date later than that of the last.
     CloseDay { date: BusinessDate },
-    /// Reduces the net position that a member had at the last close, in a currency that has no settlement model.
-    /// It moves no balance.
+    /// Records a settlement that moves no balance. From rules 5 on it must be of zero, in a net currency, and lets the
+    /// position carry over. Older rules take it off the position, in a currency that has no settlement model.
     RecordSettlement { settlement: Settlement },
     /// Says how a currency is settled, from the open day on.
     SetSettlementModel { currency: Currency, model: SettlementModel },

@@ -116,7 +116,7 @@ refusals! {
     AccountFrozen "account_frozen" Some("AC06"), "An account is frozen, or blocked in this direction.";
     CurrencyMismatch "currency_mismatch" Some("AM03"), "The accounts hold different currencies.";
     InsufficientFunds "insufficient_funds" Some("AM04"), "The payer has too little available.";
-    DebitCapExceeded "debit_cap_exceeded" Some("AM23"), "The member would pass its net debit cap.";
+    DebitCapExceeded "debit_cap_exceeded" Some("AM23"), "The member would pass its net debit cap. Of a close or a change to net: some member would, once its credit is paid out.";
     InvalidLink "invalid_link" None, "A link holds no transfers.";
     HoldExists "hold_exists" None, "The member already has an open hold of that id.";
     UnknownHold "unknown_hold" None, "The member has no such open hold: it may have expired.";
@@ -168,9 +168,9 @@ refusals! {
     CloseInProgress "close_in_progress" None, "An earlier request of this block closes a day, which ends only with the block. Send a new request.";
     NotLastClose "not_last_close" None, "That is not the date of the last business day that was closed.";
     AlreadySettled "already_settled" None, "A settlement of this position is already recorded for that day.";
-    ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction. Or the currency has a settlement model, and this kind of settlement moves no balance.";
+    ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction. Or this kind of settlement moves no balance: choose the net model, and name an account.";
     WrongSettlementModel "wrong_settlement_model" None, "The currency's settlement model is not net.";
-    PositionsUnsettled "positions_unsettled" None, "A position of the last close is not fully settled, or a member has withdrawn what it was paid today.";
+    PositionsUnsettled "positions_unsettled" None, "Of a close: a position of the last one has no record, or a currency with settlements has no model. Of a change of model: the last close is not fully settled, or a member has a debt that the new model would not collect.";
     BicTaken "bic_taken" None, "Another member has that BIC.";
 }
 

@@ -13,6 +13,7 @@ use kestrel_types::{
 };
 
 use super::{
+    closing,
     describe::time,
     list::Whose,
     number::Numbering,
@@ -77,6 +78,9 @@ enum Command {
         /// What a net creditor has received, in minor units.
         #[arg(long, group = "direction", value_name = "AMOUNT", value_parser = clap::value_parser!(i64).range(1..))]
         received: Option<i64>,
+        /// Record that nothing was paid, so that the whole position carries over to the next close.
+        #[arg(long, group = "direction", conflicts_with_all = ["account", "move_no_balance"])]
+        carry_over: bool,
         /// An ISO 4217 code.
         #[arg(long, default_value = "EUR")]
         currency: Currency,
@@ -86,7 +90,7 @@ enum Command {
         /// The account whose balance moves, in a net currency [default: the member's only one]
         #[arg(long)]
         account: Option<AccountId>,
-        /// Record it although the currency has no settlement model, so that no balance moves.
+        /// Before rules 5: record it although the currency has no settlement model, so that no balance moves.
         #[arg(long, conflicts_with = "account")]
         move_no_balance: bool,
     },
@@ -105,13 +109,18 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
                 "nothing was sent: it is {today} in UTC, and once {date} is closed no earlier day can be. \
                  If it is already {date} where you are, add --ahead-of-utc"
             );
-            Admin::CloseDay { date }
+            let code = args.proposal.or_submit(&session, &args.numbering, Admin::CloseDay { date });
+            let code = code.await?;
+            if code == ExitCode::SUCCESS {
+                closing::name_currencies_without_a_model(&session).await;
+            } else if code == ExitCode::from(3) {
+                _ = closing::name_obstacles(&session, date).await;
+            }
+            return Ok(code);
         }
         Command::Model { currency, model } => {
-            let (header, _) =
-                session.wait("the newest header", session.client.header(None)).await?;
             ensure!(
-                header.next_rules >= RulesVersion::V4,
+                rules(&session).await? >= RulesVersion::V4,
                 "nothing was sent: a settlement model needs rules 4, which `kestrel rules activate 4` puts in force"
             );
             Admin::SetSettlementModel { currency, model }
@@ -121,6 +130,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             member,
             paid,
             received,
+            carry_over: _,
             currency,
             reference,
             account,
@@ -137,10 +147,16 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         }
         Command::TrialBalance { date } => {
             let closed = session.client.trial_balance(date, Linearizable);
-            return show_trial_balance(json, &session.wait("the trial balance", closed).await?);
+            let code = show_trial_balance(json, &session.wait("the trial balance", closed).await?)?;
+            closing::name_currencies_without_a_model(&session).await;
+            return Ok(code);
         }
     };
     args.proposal.or_submit(&session, &args.numbering, admin).await
+}
+
+async fn rules(session: &Session) -> Result<RulesVersion> {
+    Ok(session.wait("the newest header", session.client.header(None)).await?.0.next_rules)
 }
 
 /// The command that suits the currency's settlement model.
@@ -157,10 +173,23 @@ async fn settle(
     let position = position.with_context(|| {
         format!("nothing was sent: member {member} has no position in {currency}")
     })?;
+    let has_rules_5 = rules(session).await? >= RulesVersion::V5;
+    let carries_over = settlement.amount.0 == 0;
+    ensure!(
+        has_rules_5 || !carries_over,
+        "nothing was sent: before rules 5, a position with no settlement carries over by itself"
+    );
     match position.settlement_model {
+        Some(SettlementModel::Net) if carries_over => {
+            return Ok(Admin::RecordSettlement { settlement });
+        }
         Some(SettlementModel::Net) => ensure!(
             !move_no_balance,
             "nothing was sent: {currency} is net, so its settlements move the balances. Leave out --move-no-balance"
+        ),
+        None if has_rules_5 => bail!(
+            "nothing was sent: {currency} has no settlement model, so its payees withdraw what they are paid. If its \
+             net positions are settled elsewhere, first run `kestrel day model {currency} net`"
         ),
         None if move_no_balance => return Ok(Admin::RecordSettlement { settlement }),
         Some(SettlementModel::Prefunded) => bail!(

@@ -294,7 +294,7 @@ fn describe_kind(event: &LedgerEvent) -> String {
             format!("offer {id} of member {} {}", event.payer, event.kind.code())
         }
         EventKind::Notified(_) => format!("notice from member {}", event.payer),
-        EventKind::Withdrawn => format!("withdrawn by member {}", event.payer),
+        EventKind::Withdrawn | EventKind::PaidOut => format!("withdrawn by member {}", event.payer),
     }
 }
 

@@ -8,6 +8,7 @@
 mod add_key;
 mod administer;
 mod attempt;
+mod closing;
 mod date;
 pub(crate) mod day;
 pub(crate) mod describe;

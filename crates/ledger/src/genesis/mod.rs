@@ -150,7 +150,7 @@ impl Ledger {
             return Err(GenesisError::SettlementModel);
         }
         for (currency, model) in settlement_models {
-            state.set_settlement_model(currency, model).expect("no position is open");
+            state.choose_model(currency, model);
         }
         let header = Header { cluster, time, rules, next_rules: rules, ..Header::default() };
         Self::from_rows(

@@ -61,7 +61,7 @@ impl Rules<'_> {
             Admin::RecordSettlement { ref settlement } => self.settle(settlement, None),
             Admin::SettleNet { ref settlement, account } => self.settle(settlement, Some(account)),
             Admin::SetSettlementModel { currency, model } => {
-                state.set_settlement_model(currency, model)
+                self.set_settlement_model(currency, model)
             }
             Admin::SetBic { member, bic, account } => state.set_bic(member, bic, account),
             Admin::SetPresence { member, change } => state.set_presence(member, change),

@@ -25,6 +25,9 @@ impl Rules<'_> {
         require(date.has_begun(self.now), Refusal::DayNotBegun)?;
         require(!self.is_closing(), Refusal::CloseInProgress)?;
         require(self.state.positions.rows().len() <= CLOSE_POSITIONS_MAX, Refusal::LedgerFull)?;
+        if self.version >= RulesVersion::V5 {
+            self.state.may_close()?;
+        }
         self.globals.last_close =
             LastClose { number: last.number + 1, date: Some(date), height: self.height };
         Ok(())
@@ -63,7 +66,7 @@ impl Rules<'_> {
         if !self.is_closing() {
             return None;
         }
-        if self.version >= RulesVersion::V3 {
+        if (RulesVersion::V3..RulesVersion::V5).contains(&self.version) {
             self.state.recount_retired();
         }
         let State { positions, books, supplies, .. } = &mut *self.state;
@@ -79,7 +82,10 @@ impl Rules<'_> {
         let day =
             Day { date: self.globals.last_close.date, ..previous.open_day(self.height, self.now) };
         let closed = ClosedDay { day, positions: positions.collect(), money: money.collect() };
-        self.state.clear_prefunded_positions();
+        self.state.clear_prefunded_positions(self.version);
+        if self.version >= RulesVersion::V5 {
+            self.state.recount_retired();
+        }
         Some(Box::new(closed))
     }
 }

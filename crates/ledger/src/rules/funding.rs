@@ -65,7 +65,7 @@ impl Rules<'_> {
         let sum = i64::try_from(amount.0).ok().filter(|sum| *sum <= supply.money);
         let sum = sum.ok_or(Refusal::SupplyExceeded)?;
         supply.money -= sum;
-        supply.retired += sum;
+        supply.retire(sum);
         let book = self.credit(slot, -sum);
         self.state.books.edit(book).withdrawn += sum;
         let AccountRow { id, owner, currency, .. } = self.state.accounts[slot];
@@ -90,9 +90,10 @@ impl State {
         let AccountRow { balance, held, overdraft, .. } = self.accounts[slot];
         let supply = self.supply_of(slot);
         let others = SupplyRow { credit: supply.credit - overdraft, ..*supply };
-        let limit = others.room_for(limit).ok_or(Refusal::SupplyExceeded)?;
+        let cut = i64::try_from(limit.0).ok().filter(|limit| *limit <= overdraft);
+        let limit = cut.or(others.room_for(limit)).ok_or(Refusal::SupplyExceeded)?;
         supply.credit = others.credit + limit;
-        supply.retired += (held - balance).min(overdraft).max(limit) - limit;
+        supply.retire((held - balance).min(overdraft).max(limit) - limit);
         self.accounts.edit(slot).overdraft = limit;
         Ok(())
     }
@@ -101,8 +102,8 @@ impl State {
     /// more than the room that is left. That reads every account. A day must be ending, since its sums rely on the bound too.
     pub(super) fn recount_retired(&mut self) {
         for slot in 0..self.supplies.rows().len() as Slot {
-            let SupplyRow { currency, money, credit, retired, .. } = self.supplies[slot];
-            if retired <= i64::MAX - money - credit - retired {
+            let SupplyRow { currency, money, retired, .. } = self.supplies[slot];
+            if retired <= self.supplies[slot].room() {
                 continue;
             }
             let accounts = self.accounts.rows().iter().filter(|it| it.currency == currency);
@@ -111,14 +112,8 @@ impl State {
                     (i128::from(it.held) - i128::from(it.balance) - i128::from(it.overdraft)).max(0)
                 })
                 .sum();
-            // No payment changes the sum of a member's net debit and its balances.
-            let positions = self.positions.rows().iter().zip(self.books.rows());
-            let drifts =
-                positions.filter(|(it, _)| it.currency == currency).map(|(position, book)| {
-                    let funded =
-                        i128::from(position.net_debit) + i128::from(book.balance(position));
-                    (-funded).max(funded - i128::from(money))
-                });
+            let own = self.positions_in(currency).map(|position| self.own_money(position));
+            let drifts = own.map(|own| (-own).max(own - i128::from(money)));
             let outstanding = beyond_limits + drifts.fold(0, i128::max);
             self.supplies.edit(slot).retired = outstanding.min(retired.into()) as i64;
         }

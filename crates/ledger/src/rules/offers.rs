@@ -34,7 +34,8 @@ impl Rules<'_> {
         let (offers, member) = (&self.state.offers, self.sender(sender));
         let id = id.ok_or(Refusal::InvalidOffer)?;
         require((1..=OFFER_LIFETIME_MS_MAX).contains(&lifetime_ms), Refusal::InvalidLifetime)?;
-        let Payment { from, to, amount } = self.check(sender, transfer, guess)?;
+        let payment @ Payment { from, to, amount } = self.check(sender, transfer, guess)?;
+        self.may_reserve(payment)?;
         let limit =
             offers_allowed(self.state.members[member].offers_max, offers.rows().len(), || {
                 self.crowded_share()

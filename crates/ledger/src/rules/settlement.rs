@@ -4,7 +4,8 @@
 //! settlement, and never as both.
 
 use kestrel_types::{
-    AccountId, Amount, Currency, LedgerEvent, Refusal, Settlement, SettlementModel,
+    AccountId, Amount, Currency, EventKind, LedgerEvent, Refusal, RulesVersion, Settlement,
+    SettlementModel,
 };
 
 use super::{Rules, Verdict, require};
@@ -12,19 +13,24 @@ use crate::{position_tables::BookRow, state::State, storage::Slot};
 
 impl Rules<'_> {
     /// What a partial settlement leaves is part of the position at the next close. Only a net currency's has an account.
+    ///
+    /// From rules 5 on, one with no account can say only that nothing was paid, and that the whole position carries over.
     pub(super) fn settle(
         &mut self,
         settlement: &Settlement,
         account: Option<AccountId>,
     ) -> Verdict {
         let Settlement { member, currency, date, amount, .. } = *settlement;
-        require(amount.0 != 0, Refusal::ZeroAmount)?;
-        self.state.member(member).ok_or(Refusal::UnknownMember)?;
         let model = self.state.settlement_model(currency);
+        let (is_net, is_old) =
+            (model == Some(SettlementModel::Net), self.version < RulesVersion::V5);
+        let carries_over = amount.0 == 0 && account.is_none() && is_net && !is_old;
+        require(amount.0 != 0 || carries_over, Refusal::ZeroAmount)?;
+        self.state.member(member).ok_or(Refusal::UnknownMember)?;
         match account {
-            Some(_) => require(model == Some(SettlementModel::Net), Refusal::WrongSettlementModel)?,
+            Some(_) => require(is_net, Refusal::WrongSettlementModel)?,
             // The clients of older releases can send this, so its refusal must be one that they know.
-            None => require(model.is_none(), Refusal::ExceedsPosition)?,
+            None => require(carries_over || (model.is_none() && is_old), Refusal::ExceedsPosition)?,
         }
         require(Some(date) == self.globals.last_close.date, Refusal::NotLastClose)?;
         require(!self.is_closing(), Refusal::CloseInProgress)?;
@@ -34,6 +40,10 @@ impl Rules<'_> {
         require(settled == 0, Refusal::AlreadySettled)?;
         let due = opening.net_debit.0;
         require((due.min(0)..=due.max(0)).contains(&amount.0), Refusal::ExceedsPosition)?;
+        if carries_over {
+            self.state.books.edit(slot).carries_over = true;
+            return Ok(());
+        }
         let Some(account) = account else { return self.state.clear_net_debit(slot, amount.0) };
         self.move_balance(settlement, account)?;
         self.state.reduce_net_debit(slot, amount.0);
@@ -51,8 +61,11 @@ impl Rules<'_> {
             return self.add_money(slot, amount);
         }
         let event = self.remove_money(slot, amount, &settlement.reference)?;
-        // The operator pays out each withdrawal that it is told of, and this one has been paid.
-        self.events.push(LedgerEvent { payee: settlement.member, ..event });
+        self.events.push(LedgerEvent {
+            kind: EventKind::PaidOut,
+            payee: settlement.member,
+            ..event
+        });
         Ok(())
     }
 }
@@ -71,38 +84,28 @@ impl State {
         i128::from(position.net_debit + position.held) - i128::from(if is_owed { due } else { 0 })
     }
 
-    /// A change to or from net settlement waits until no payment could be paid out in both ways, or in neither.
-    pub(crate) fn set_settlement_model(
-        &mut self,
-        currency: Currency,
-        model: SettlementModel,
-    ) -> Verdict {
-        let net = SettlementModel::Net;
-        if (self.settlement_model(currency) == Some(net)) != (model == net) {
-            let rows = self.positions.rows().iter().zip(self.books.rows());
-            for (position, book) in rows.filter(|(it, _)| it.currency == currency) {
-                let credit = book.unsettled_credit(position);
-                let has_withdrawn_credit =
-                    book.withdrawn > 0 && credit > book.balance(position).max(0).into();
-                require(
-                    book.due() == 0 && !(model == net && has_withdrawn_credit),
-                    Refusal::PositionsUnsettled,
-                )?;
-            }
-        }
+    pub(crate) fn choose_model(&mut self, currency: Currency, model: SettlementModel) {
         let slot = self.supply(currency);
         self.supplies.edit(slot).model = Some(model);
-        Ok(())
     }
 
     /// Frees the caps of every prefunded currency, in a day that has just opened.
-    pub(super) fn clear_prefunded_positions(&mut self) {
+    ///
+    /// From rules 5 on that needs no room. A net debit that starts from zero stays within the currency's present money
+    /// and credit, and neither can grow until there is room again.
+    pub(super) fn clear_prefunded_positions(&mut self, version: RulesVersion) {
         for slot in 0..self.positions.rows().len() as Slot {
             let (currency, net_debit) =
                 (self.positions[slot].currency, self.positions[slot].net_debit);
-            if net_debit != 0 && self.settlement_model(currency) == Some(SettlementModel::Prefunded)
+            if net_debit == 0 || self.settlement_model(currency) != Some(SettlementModel::Prefunded)
             {
-                // If the currency has no room left, a later close clears the position.
+                continue;
+            }
+            if version >= RulesVersion::V5 {
+                let supply = self.supply(currency);
+                self.supplies.edit(supply).retire(net_debit.abs());
+                self.reduce_net_debit(slot, net_debit);
+            } else {
                 _ = self.clear_net_debit(slot, net_debit);
             }
         }
@@ -113,7 +116,7 @@ impl State {
         let supply = self.supply(self.positions[slot].currency);
         let size = self.supplies[supply].room_for(Amount(amount.unsigned_abs()));
         let size = size.ok_or(Refusal::SupplyExceeded)?;
-        self.supplies.edit(supply).retired += size;
+        self.supplies.edit(supply).retire(size);
         self.reduce_net_debit(slot, amount);
         Ok(())
     }

@@ -13,12 +13,19 @@ use crate::{SMALL, against_model::assert_reads_agree, extend, restore};
 /// The other tests' ledgers are dated 1970-01-01, and so close only one day.
 #[test]
 fn days_follow_each_other_through_rollbacks_and_restores() {
+    follow_days(RulesVersion::V4, 20);
+    // These refuse more of the random closes and settlements.
+    follow_days(RulesVersion::NEWEST, 60);
+}
+
+fn follow_days(rules: RulesVersion, seeds: u64) {
     let (mut days, mut settlements) = (0, 0);
-    for seed in 0..20 {
+    for seed in 0..seeds {
         let mut traffic = Traffic::new(seed, SMALL);
         let genesis = Genesis { time: Timestamp(1 << 50), ..traffic.genesis() };
         let mut model = Model::new(&genesis);
-        let mut ledger = Ledger::genesis(genesis, Options::default()).unwrap();
+        (model.header.rules, model.header.next_rules) = (rules, rules);
+        let mut ledger = Ledger::genesis_under(rules, genesis, Options::default()).unwrap();
         let mut closed = Vec::<Box<ClosedDay>>::new();
         for height in (1..=90).map(Height) {
             let kept = extend(&mut traffic, &mut ledger, 4).remove(0);

@@ -5,6 +5,7 @@
 //! account ID => BALANCE held HELD available AVAILABLE
 //! day MEMBER => NUMBER: BALANCE/NET_DEBIT sent COUNT:SUM received COUNT:SUM to BALANCE/NET_DEBIT
 //! after MILLISECONDS
+//! rules VERSION                                        starts afresh under older rules
 //! ```
 
 use std::num::NonZero;
@@ -13,8 +14,8 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Opt
 use kestrel_model::{block, key};
 use kestrel_types::{
     Admin, Batch, BlockTime, ClientId, Confirm, Currency, DayPosition, Effect, Hold, KeyId,
-    LimitsChange, MemberId, MemberLimits, Operation, Request, Settlement, TimelineId, Timestamp,
-    Transfer,
+    LimitsChange, MemberId, MemberLimits, Operation, Request, RulesVersion, Settlement, TimelineId,
+    Timestamp, Transfer,
 };
 
 /// The tens of an account's id are its member.
@@ -285,6 +286,7 @@ fn a_day_closes_once_and_not_before_it_has_begun() {
 #[test]
 fn a_settlement_reduces_a_closing_position_once_and_frees_the_cap() {
     run("
+        rules 4
         0 cap 1 40                 => settled
         1 pay 10>20:30             => settled
         0 settle 1 1970-01-01 30   => refused:not_last_close
@@ -404,6 +406,7 @@ fn a_net_settlement_is_recorded_although_the_account_is_frozen_and_the_credit_sp
 #[test]
 fn a_settlement_model_changes_only_while_no_payment_could_be_paid_out_twice() {
     run("
+        rules 4
         1 pay 10>20:30                => settled
         0 end 1970-01-01              => settled
         0 model net                   => refused:positions_unsettled
@@ -688,12 +691,13 @@ fn a_jump_of_the_date_ages_no_hold() {
     ");
 }
 
-fn run(table: &str) {
+pub(crate) fn run(table: &str) {
     run_with(2, table);
 }
 
 fn run_with(sweep_rows_max: u32, table: &str) {
-    let (mut ledger, mut now, mut next_seqs) = (genesis(sweep_rows_max), 0, [100; 5]);
+    let (mut ledger, mut now, mut next_seqs) =
+        (genesis(RulesVersion::NEWEST, sweep_rows_max), 0, [100; 5]);
     for line in table.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (action, expected) = line.split_once("=>").unwrap_or((line, ""));
         let mut execute = |now, elapsed_us, batches: &[Batch]| {
@@ -715,6 +719,10 @@ fn run_with(sweep_rows_max: u32, table: &str) {
             ["jump", milliseconds] => {
                 now += 1000 * parse::<u64>(milliseconds);
                 execute(now, 0, &[])
+            }
+            ["rules", version] => {
+                ledger = genesis(parse(version), sweep_rows_max);
+                String::new()
             }
             ["expiry", member, id] => {
                 let hold = ledger.final_state().hold(parse(member), parse(id));
@@ -743,7 +751,7 @@ fn run_with(sweep_rows_max: u32, table: &str) {
     }
 }
 
-fn genesis(sweep_rows_max: u32) -> Ledger {
+fn genesis(rules: RulesVersion, sweep_rows_max: u32) -> Ledger {
     let members = (0..4).map(MemberId).map(|id| GenesisMember {
         id,
         name: "".into(),
@@ -759,7 +767,7 @@ fn genesis(sweep_rows_max: u32) -> Ledger {
         accounts: GenesisAccount::from_csv(ACCOUNTS.as_bytes()).unwrap(),
         ..Genesis::default()
     };
-    Ledger::genesis(genesis, Options::default()).unwrap()
+    Ledger::genesis_under(rules, genesis, Options::default()).unwrap()
 }
 
 fn batch(sender: &str, words: &[&str], next_seqs: &mut [u64]) -> Batch {

@@ -45,6 +45,7 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
         EventKind::Offered { .. } => workload::owner(event.to) == member,
         EventKind::OfferEnded(..) => [event.from, event.to].map(workload::owner).contains(&member),
         EventKind::Notified(_) => event.payee == member,
+        EventKind::PaidOut => member != MemberId::OPERATOR && member == workload::owner(event.from),
         EventKind::Withdrawn => [workload::owner(event.from), MemberId::OPERATOR].contains(&member),
     });
     own.map(move |&event| {

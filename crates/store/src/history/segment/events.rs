@@ -138,7 +138,7 @@ fn paid_out(
     Ok(match *admin {
         Admin::SettleNet { settlement: ref it, account } if it.amount.0 < 0 => Some(LedgerEvent {
             index,
-            kind: EventKind::Withdrawn,
+            kind: EventKind::PaidOut,
             payer: it.member,
             payee: take(bytes)?,
             from: account,
