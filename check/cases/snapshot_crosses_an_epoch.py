@@ -19,7 +19,8 @@ from desk import PATIENT, Desk, place
 from kestrel import Client, Profile, Transfer
 from known_kit import until
 
-desk = Desk(signed=True, sets=["storage.retention_mib=1", "storage.snapshot_interval_blocks=10"]).open()
+SETS = ["storage.retention_mib=1", "storage.snapshot_interval_blocks=10"]
+desk = Desk(signed=True, sets=SETS, init=["--net", "EUR"]).open()
 run, ask, gained = desk.run, desk.ask, desk.gained
 shutil.copy(desk.dir / "cluster.toml", "founding.toml")
 paid, offered = uuid.uuid4(), uuid.uuid4()
@@ -99,8 +100,9 @@ ask(f"offer accept {offered} --payer 1", 2)
 assert ask(repeated[2], 1, exits=5)["verdict"] == "too_old"
 assert "order-9" in str(ask(f"receipt {place(ask('hold confirm 1', 1))}", 2))
 ask("day close 2020-01-01", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 411 --move-no-balance", exits=3)
-ask("day settle 2020-01-01 --member 1 --paid 410 --move-no-balance")
+settle = "day settle 2020-01-01 --member 1 --account 101 --paid"
+ask(f"order submit {desk.approved(f'{settle} 411')}", exits=3)
+ask(f"order submit {desk.approved(f'{settle} 410')}")
 assert [gained(it) for it in (201, 202, 203, 204, 205, 301, 401)] == [400, 5, 70, 40, 4, 50, 5]
 
 assert "cannot rise" in run(archive, exits=1)

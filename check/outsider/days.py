@@ -61,22 +61,33 @@ class LedgerWithDays(LedgerWithNotices):
         require(command.date > (date or ""), "day_already_closed")
         require(command.date <= str(today.date()), "day_not_begun")
         require(height < self.height, "close_in_progress")
+        self._may_close()
         self.closes.append((command.date, self.height))
 
+    def _may_close(self) -> None:
+        """Before rules 5, no position holds a close up."""
+
     def record_settlement(self, it: pb.RecordSettlement) -> None:
-        (date, height), whose = self.closes[-1], (it.member, it.currency)
         require(it.amount, "zero_amount")
         require(self["member", it.member] is not None, "unknown_member")
+        self._require_due(it)
+        self._supply(it.currency, abs(it.amount))
+        self._reduce_net_debit(it)
+
+    def _require_due(self, it: pb.RecordSettlement) -> None:
+        (date, height), whose = self.closes[-1], (it.member, it.currency)
         require(it.date == date, "not_last_close")
         require(height < self.height, "close_in_progress")
         require(self["settled", *whose] != date, "already_settled")
         due = self._tally_at(height, *whose).totals().net_debit
         require(min(due, 0) <= it.amount <= max(due, 0), "exceeds_position")
-        self._supply(it.currency, abs(it.amount))
+
+    def _reduce_net_debit(self, it: pb.RecordSettlement) -> None:
+        whose = (it.member, it.currency)
         self._count(*whose, settled=it.amount)
         position = self["position", *whose]
         self.draft["position", *whose] = position._replace(net_debit=position.net_debit - it.amount)
-        self.draft["settled", *whose] = date
+        self.draft["settled", *whose] = it.date
 
     def day(self, date: str | None, height: int) -> pb.Day | None:
         """The closed day of this date, or else the unfinished one, as a read at `height` finds it. It has no time."""

@@ -66,7 +66,7 @@ class LedgerWithOffers(Ledger):
     def offer(self, member: int, offer: pb.Offer) -> None:
         require(self.payment_id, "invalid_offer")
         require(1 <= offer.lifetime_ms <= LIFETIME_MS_MAX, "invalid_lifetime")
-        self._affordable(member, t := offer.transfer)
+        self._affordable(member, t := offer.transfer, reserves=True)
         self._payable(t)
         self._shift(payer(t), t.to, held=t.amount)
         name = (member, self.payment_id, self["account", t.to].owner)

@@ -55,10 +55,15 @@ def test_a_day_is_closed_and_settled_once(tmp_path: Path, flags: list[str]) -> N
         euros = [it.closing.balance for it in balance.positions if it.currency == "EUR"]
         assert sum(euros) == balance.totals["EUR"].money
 
-        settlement = record_settlement(2, "EUR", MONDAY, -30, "RTGS-1")
+        unmoved = record_settlement(2, "EUR", MONDAY, -30, "RTGS-1")
+        assert operator.submit(1, 6, unmoved).refusal == "exceeds_position"
+        assert operator.submit(1, 7, set_settlement_model("EUR", "net")).settled
+        settlement = settle_net(2, "EUR", MONDAY, -30, "RTGS-1", account=201)
         recorded = operator.submit(1, 4, settlement)
         assert operator.submit(1, 5, settlement).refusal == "already_settled"
-        for decision in close, recorded:
+        assert operator.submit(1, 8, close_day("2020-01-07")).refusal == "positions_unsettled"
+        carried_over = operator.submit(1, 9, record_settlement(1, "EUR", MONDAY, 0))
+        for decision in close, recorded, carried_over:
             assert isinstance(operator.receipt(decision.place).fact, Administered)
         members = {it.id: it.positions for it in operator.members()}
         assert [members[id]["EUR"].net_debit for id in (1, 2)] == [30, 0]

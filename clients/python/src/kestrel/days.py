@@ -106,10 +106,10 @@ def close_day(date: datetime.date | str, *, ahead_of_utc: bool = False) -> opera
 def record_settlement(
     member: int, currency: str, date: datetime.date | str, amount: int, reference: str = ""
 ) -> operation_pb2.Admin:
-    """The command that takes `amount` off the net debit that a member had at the last close.
+    """With an `amount` of 0, the command that lets a net position carry over unpaid.
 
-    The amount is below zero for a member that was paid. A repeat is refused as `already_settled`.
-    It moves no balance, so a currency with a settlement model refuses it as `exceeds_position`.
+    It moves no balance, so any other amount is refused as `exceeds_position`: use `settle_net`.
+    Only rules before 5 take that off the net debit, in a currency with no settlement model.
     """
     settlement = operation_pb2.RecordSettlement(
         member=whole(member),
@@ -140,7 +140,10 @@ def settle_net(
     *,
     account: int,
 ) -> operation_pb2.Admin:
-    """As `record_settlement`, for a net currency. It also moves `account` by the amount."""
+    """The command that takes `amount` off a member's net debit at the last close, into `account`.
+
+    The amount is below zero for a member that was paid. A repeat is refused as `already_settled`.
+    """
     settlement = record_settlement(member, currency, date, amount, reference).record_settlement
     command = operation_pb2.SettleNet(settlement=settlement, account=whole(account))
     return operation_pb2.Admin(settle_net=command)

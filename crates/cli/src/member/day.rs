@@ -111,9 +111,9 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             );
             let code = args.proposal.or_submit(&session, &args.numbering, Admin::CloseDay { date });
             let code = code.await?;
-            if code == ExitCode::SUCCESS {
+            if !json && code == ExitCode::SUCCESS {
                 closing::name_currencies_without_a_model(&session).await;
-            } else if code == ExitCode::from(3) {
+            } else if !json && code == ExitCode::from(3) {
                 _ = closing::name_obstacles(&session, date).await;
             }
             return Ok(code);
@@ -147,9 +147,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         }
         Command::TrialBalance { date } => {
             let closed = session.client.trial_balance(date, Linearizable);
-            let code = show_trial_balance(json, &session.wait("the trial balance", closed).await?)?;
-            closing::name_currencies_without_a_model(&session).await;
-            return Ok(code);
+            return show_trial_balance(json, &session.wait("the trial balance", closed).await?);
         }
     };
     args.proposal.or_submit(&session, &args.numbering, admin).await
