@@ -1,12 +1,15 @@
 //! The open offers, and their index by id and by deadline.
 //!
-//! Offers that one block made with one lifetime expire together, and form a *cohort*, which lists their slots.
+//! Offers that one payer made in one block with one lifetime expire together, and form a *cohort*, which lists their slots.
 //! An offer that ends leaves a gap in that list. So making or ending one takes constant time, and only a new or an
-//! emptied cohort touches the ordered map of deadlines.
+//! emptied cohort touches its payer's ordered map of deadlines.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    iter::repeat_n,
+};
 
-use kestrel_types::{Elapsed, Height, Reference};
+use kestrel_types::{BLOCK_OFFER_EXPIRIES_MAX, Elapsed, Height, Reference, RulesVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -65,10 +68,12 @@ impl Row for OfferRow {
 #[derive(Default)]
 pub(crate) struct OfferIndex {
     pub(crate) by_name: IdIndex,
-    /// The number of each cohort's list.
-    deadlines: BTreeMap<Cohort, u32>,
+    /// By the payer's slot among the members: the number of each cohort's list.
+    deadlines: Vec<BTreeMap<Cohort, u32>>,
+    /// Each payer's first cohort.
+    firsts: BTreeSet<(Cohort, Slot)>,
     /// The entry of `deadlines` that was last looked up.
-    recent: Option<(Cohort, u32)>,
+    recent: Option<((Cohort, Slot), u32)>,
     lists: Vec<List>,
     /// The numbers of the lists that no cohort has.
     spare: Vec<u32>,
@@ -87,9 +92,17 @@ struct List {
     len: usize,
 }
 
+/// So many of one payer's cohort, of those with the lowest ids.
+#[derive(Clone, Copy)]
+struct Portion<'a> {
+    cohort: (Cohort, Slot),
+    list: &'a List,
+    count: usize,
+}
+
 impl OfferIndex {
     pub(crate) fn first_expiry(&self) -> Option<Elapsed> {
-        self.deadlines.first_key_value().map(|((expires, _), _)| *expires)
+        self.firsts.first().map(|((expires, _), _)| *expires)
     }
 
     /// Starts to fetch what the end of the offer at `slot` needs, besides its bucket.
@@ -105,24 +118,90 @@ impl OfferIndex {
     }
 
     /// The number of a cohort's list, which may be new.
-    fn list_of(&mut self, cohort: Cohort) -> u32 {
-        let number = *self.deadlines.entry(cohort).or_insert_with(|| {
+    fn list_of(&mut self, cohort: Cohort, payer: Slot) -> u32 {
+        let first = self.first_of(payer);
+        let number = *grown(&mut self.deadlines, payer).entry(cohort).or_insert_with(|| {
             self.spare.pop().unwrap_or_else(|| {
                 self.lists.push(List::default());
                 self.lists.len() as u32 - 1
             })
         });
-        self.recent.insert((cohort, number)).1
+        self.update_first(payer, first);
+        self.recent.insert(((cohort, payer), number)).1
+    }
+
+    fn first_of(&self, payer: Slot) -> Option<(Cohort, Slot)> {
+        Some((*self.deadlines.get(payer as usize)?.first_key_value()?.0, payer))
+    }
+
+    fn update_first(&mut self, payer: Slot, old: Option<(Cohort, Slot)>) {
+        let new = self.first_of(payer);
+        if new != old {
+            old.inspect(|old| _ = self.firsts.remove(old));
+            self.firsts.extend(new);
+        }
+    }
+
+    /// A payer's cohorts whose time has come, the earliest first.
+    fn cohorts_due(&self, payer: Slot, now: Elapsed) -> impl Iterator<Item = Portion<'_>> {
+        let due = self.deadlines[payer as usize].range(..=(now, Height(u64::MAX)));
+        due.map(move |(cohort, number)| {
+            let list = &self.lists[*number as usize];
+            Portion { cohort: (*cohort, payer), list, count: list.len }
+        })
+    }
+
+    fn payers_due(&self, now: Elapsed) -> impl Iterator<Item = Slot> {
+        self.firsts.iter().take_while(move |((first, _), _)| *first <= now).map(|(_, payer)| *payer)
+    }
+
+    /// The earliest offers that are due, whoever made them.
+    fn earliest(&self, now: Elapsed, mut room: usize) -> Vec<Portion<'_>> {
+        let mut heads = BTreeMap::new();
+        for mut rest in self.payers_due(now).take(room).map(|payer| self.cohorts_due(payer, now)) {
+            heads.extend(rest.next().map(|head| (head.cohort, (head, rest))));
+        }
+        let mut taken = Vec::new();
+        while room > 0
+            && let Some((_, (head, mut rest))) = heads.pop_first()
+        {
+            let count = head.count.min(room);
+            room -= count;
+            taken.push(Portion { count, ..head });
+            heads.extend(rest.next().map(|head| (head.cohort, (head, rest))));
+        }
+        taken
+    }
+
+    /// The same if the payers take turns, one offer at a time. Those with the fewest open offers begin.
+    fn shared(&self, now: Elapsed, mut room: usize) -> Vec<Portion<'_>> {
+        let mut payers = Vec::from_iter(self.payers_due(now));
+        payers.sort_unstable_by_key(|payer| (self.count(*payer), *payer));
+        let offers = |payer| self.cohorts_due(payer, now).flat_map(|it| repeat_n(it, it.count));
+        let mut turns = VecDeque::from_iter(payers.into_iter().take(room).map(offers));
+        let mut taken = BTreeMap::new();
+        while room > 0
+            && let Some(mut rest) = turns.pop_front()
+        {
+            if let Some(next) = rest.next() {
+                taken.entry(next.cohort).or_insert(Portion { count: 0, ..next }).count += 1;
+                room -= 1;
+                turns.push_back(rest);
+            }
+        }
+        taken.into_values().collect()
     }
 
     /// Closes the gaps of a list, or a few offers that last long could hold much memory.
     #[cold]
-    fn shrink(&mut self, cohort: Cohort, number: u32) {
+    fn shrink(&mut self, (cohort, payer): (Cohort, Slot), number: u32) {
         let slots = &mut self.lists[number as usize].slots;
         *slots = slots.iter().copied().filter(|slot| *slot != NO_SLOT).collect();
         (0..).zip(&*slots).for_each(|(position, slot)| self.places[*slot as usize].1 = position);
         if slots.is_empty() {
-            self.deadlines.remove(&cohort);
+            let first = self.first_of(payer);
+            self.deadlines[payer as usize].remove(&cohort);
+            self.update_first(payer, first);
             self.spare.push(number);
             self.recent = None;
         }
@@ -135,8 +214,8 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
         self.by_name.insert(name, slot);
         *grown(&mut self.counts, name.0) += 1;
         let number = match self.recent {
-            Some((recent, number)) if recent == cohort => number,
-            _ => self.list_of(cohort),
+            Some((recent, number)) if recent == (cohort, name.0) => number,
+            _ => self.list_of(cohort, name.0),
         };
         let list = &mut self.lists[number as usize];
         *grown(&mut self.places, slot) = (number, list.slots.len() as u32);
@@ -153,7 +232,7 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
         list.slots[position as usize] = NO_SLOT;
         list.len -= 1;
         if list.len * 16 < list.slots.len() {
-            self.shrink(cohort, number);
+            self.shrink((cohort, name.0), number);
         }
     }
 
@@ -180,18 +259,20 @@ impl Table<OfferRow> {
         self.slots().by_name.find(IdHash::of(name), |slot| self[slot].name == name)
     }
 
-    /// The first offers whose time has come, by their deadlines, their blocks and their names.
-    pub(crate) fn due(&self, now: Elapsed, count_max: usize) -> Vec<IdKey> {
-        let (OfferIndex { deadlines, lists, .. }, mut due) = (self.slots(), Vec::new());
-        for (_, number) in deadlines.iter().take_while(|((expires, _), _)| *expires <= now) {
-            let slots = lists[*number as usize].slots.iter().filter(|slot| **slot != NO_SLOT);
+    /// The offers that a block of these rules expires, by their deadlines, their blocks and their names.
+    pub(crate) fn due(&self, now: Elapsed, version: RulesVersion) -> Vec<IdKey> {
+        let portions = if version >= RulesVersion::V5 {
+            self.slots().shared(now, BLOCK_OFFER_EXPIRIES_MAX)
+        } else {
+            self.slots().earliest(now, BLOCK_OFFER_EXPIRIES_MAX)
+        };
+        let mut due = Vec::new();
+        for Portion { list, count, .. } in portions {
             let start = due.len();
-            due.extend(slots.map(|slot| self[*slot].name));
+            due.extend(list.slots.iter().filter(|it| **it != NO_SLOT).map(|it| self[*it].name));
+            due[start..].select_nth_unstable(count - 1);
+            due.truncate(start + count);
             due[start..].sort_unstable();
-            if due.len() >= count_max {
-                due.truncate(count_max);
-                break;
-            }
         }
         due
     }

@@ -1,5 +1,7 @@
 //! Offers, as a plain list.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use kestrel_types::{
     AccountStatus::{CreditsBlocked, Open},
     EventKind, Height, LedgerEvent, MemberId, OfferEnd, Operation, PaymentId, Reference,
@@ -97,6 +99,18 @@ impl Model {
         let mut due = self.offers.clone();
         due.retain(|offer| offer.expires <= self.globals.elapsed.0);
         due.sort_by_key(|it| (it.expires, it.made_at, self.member_slot(it.payer), it.id));
+        if self.has_rules_5() {
+            let mut turns = BTreeMap::<_, Vec<_>>::new();
+            due.iter().for_each(|it| turns.entry(it.payer).or_default().push(it.id));
+            let turns = turns.into_iter().flat_map(|(payer, ids)| {
+                let open = self.offers.iter().filter(|it| it.payer == payer).count();
+                let slot = self.member_slot(payer);
+                ids.into_iter().enumerate().map(move |(turn, id)| (turn, open, slot, payer, id))
+            });
+            let first = BTreeSet::from_iter(turns).into_iter().take(4096);
+            let first = BTreeSet::from_iter(first.map(|(.., payer, id)| (payer, id)));
+            due.retain(|it| first.contains(&(it.payer, it.id)));
+        }
         let expire = |due: &Offer| {
             let nth = self.offers.iter().position(|it| (it.payer, it.id) == (due.payer, due.id));
             self.end_offer(nth.expect("it is open"), OfferEnd::Expired)

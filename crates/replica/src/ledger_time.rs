@@ -63,7 +63,8 @@ const ROUNDING: Duration = Duration::from_nanos(2);
 /// message's delay beyond it, so a leader with such a clock stamps what that clock says.
 const LEAD_MAX: Duration = Duration::from_millis(250);
 /// An idle leader cuts a block when a hold is due, but no sooner than this after the last block. That
-/// bounds the blocks that members can cause by staggering their holds.
+/// bounds the blocks that members can cause by staggering their holds. It does not apply while the last block
+/// has left expiries overdue, since each block then ends its full share of them.
 const TICK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// It cuts one this often in any case, and whenever the date has to jump by this much. A blackout forgets
 /// the time since the last block, and this bounds that time.
@@ -443,7 +444,8 @@ impl LedgerClock {
     pub(crate) fn is_tick_due(&self, clock: Clock) -> bool {
         let wait = self.state.next_expiry_us.map_or(Duration::MAX, Duration::from_micros);
         let date_max = since_epoch(self.stamp.date) + TICK_INTERVAL_MAX;
-        self.date_min.is_some_and(|bound| bound.at(clock.raw) >= date_max)
+        wait.is_zero()
+            || self.date_min.is_some_and(|bound| bound.at(clock.raw) >= date_max)
             || self.stamp_age.at(clock.raw) >= wait.clamp(TICK_INTERVAL_MIN, TICK_INTERVAL_MAX)
     }
 

@@ -179,14 +179,15 @@ fn bounds(height: Height) -> Block {
     )
 }
 
-/// One day in a net currency, a prefunded one, and one that has no model.
+/// One day in a net currency, a prefunded one, one that has no model, and one that becomes net after the close.
 fn settlements(height: Height) -> [Block; 2] {
     let (payer, payee, date) = (MemberId::OPERATOR, MemberId(2), BusinessDate(0));
-    let [net, prefunded, neither] = ["GBP", "SEK", "NOK"].map(|it| it.parse().unwrap());
+    let [net, prefunded, neither, late] =
+        ["GBP", "SEK", "NOK", "DKK"].map(|it| it.parse().unwrap());
     let choose = |currency, model| admin(Admin::SetSettlementModel { currency, model });
     let mut day =
         vec![choose(net, SettlementModel::Net), choose(prefunded, SettlementModel::Prefunded)];
-    for (currency, id) in [(net, 4000), (prefunded, 4002), (neither, 4004)] {
+    for (currency, id) in [(net, 4000), (prefunded, 4002), (neither, 4004), (late, 4006)] {
         let [from, to] = [id, id + 1].map(AccountId);
         day.extend([
             admin(Admin::OpenAccount { account: from, owner: payer, currency }),
@@ -210,8 +211,18 @@ fn settlements(height: Height) -> [Block; 2] {
     };
     let record =
         |currency| admin(Admin::RecordSettlement { settlement: settlement(payer, currency, 7) });
-    day.extend([admin(Admin::CloseDay { date }), record(neither)]);
+    let reserved = Transfer::new(AccountId(4000), AccountId(4001), Amount(1));
+    day.extend([
+        admin(Admin::SetDebitCap { member: payer, currency: net, cap: Some(Amount(7)) }),
+        Operation::Hold(Hold { id: HoldId(4000), transfer: reserved, lifetime_ms: 1 }.into()),
+        admin(Admin::CloseDay { date }),
+        record(neither),
+        choose(late, SettlementModel::Net),
+    ]);
     let next_day = vec![
+        admin(Admin::RecordSettlement {
+            settlement: Settlement { date: BusinessDate(1), ..settlement(payer, net, 0) },
+        }),
         settle_net(payer, 8, 4000),
         choose(net, SettlementModel::Prefunded),
         settle_net(payee, -7, 4001),
@@ -223,7 +234,10 @@ fn settlements(height: Height) -> [Block; 2] {
             account: AccountId(4002),
         }),
         record(neither),
-        record(neither),
+        admin(Admin::RecordSettlement { settlement: settlement(payer, late, 0) }),
+        choose(late, SettlementModel::Net),
+        admin(Admin::RecordSettlement { settlement: settlement(payer, late, 0) }),
+        admin(Admin::RecordSettlement { settlement: settlement(payee, late, 0) }),
     ];
     [
         block(height, Timestamp(0), &[operators_batch(500, day)]),

@@ -228,9 +228,11 @@ impl Audit {
         for (height, &elapsed_us) in (first.0..).map(Height).zip(&page.elapsed_us) {
             let entries =
                 blocks.next_if(|it| it.height == height).map_or(&[][..], |it| &it.entries);
-            for (place, payer, id) in
-                self.replay.begin_block(height, elapsed_us, entries.len() as u32)
-            {
+            for (place, payer, id) in self.replay.begin_block(
+                (height, self.header.next_rules),
+                elapsed_us,
+                entries.len() as u32,
+            ) {
                 self.log_file.iter_mut().try_for_each(|file| file.add_expiry(place, payer, id))?;
             }
             for (index, entry) in (0..).zip(entries) {

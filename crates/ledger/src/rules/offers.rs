@@ -4,13 +4,12 @@
 //! An offer's row is all that makes an answer count, so each offer ends once. An answer that finds no
 //! row changes nothing, and its gateway looks up how the offer ended.
 //!
-//! A block expires only so many offers. One that is overdue keeps its money reserved for a few blocks
-//! more, and an answer to it only makes it expire.
+//! A block expires only so many offers, which from rules 5 on it shares among their payers. One that is
+//! overdue keeps its money reserved for a few blocks more, and an answer to it only makes it expire.
 
 use kestrel_types::{
-    Amount, BLOCK_OFFER_EXPIRIES_MAX, Elapsed, EventKind, LedgerEvent, MemberId,
-    OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT, OfferEnd, Operation, Outcome, PaymentId, Reference,
-    Refusal, RulesVersion, Transfer,
+    Amount, Elapsed, EventKind, LedgerEvent, MemberId, OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT,
+    OfferEnd, Operation, Outcome, PaymentId, Reference, Refusal, RulesVersion, Transfer,
 };
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
@@ -110,7 +109,7 @@ impl Rules<'_> {
 
     /// Ends offers whose time has come. A block does this before its first request.
     pub(crate) fn expire_offers(&mut self, events: &mut Vec<LedgerEvent>) {
-        for name in self.state.offers.due(self.globals.elapsed, BLOCK_OFFER_EXPIRIES_MAX) {
+        for name in self.state.offers.due(self.globals.elapsed, self.version) {
             let slot = self.state.offers.find(name).expect("it is open");
             self.end_offer(slot, OfferEnd::Expired);
             events.extend(self.events.pop());

@@ -31,7 +31,14 @@ struct Banks {
 
 impl Banks {
     fn new() -> Self {
-        Self { model: Some(Model::new(&genesis(3))), ..Self::without_model(3) }
+        Self::under(RulesVersion::NEWEST)
+    }
+
+    fn under(rules: RulesVersion) -> Self {
+        let mut model = Model::new(&genesis(3));
+        (model.header.rules, model.header.next_rules) = (rules, rules);
+        let ledger = Ledger::genesis_under(rules, genesis(3), Default::default()).unwrap();
+        Self { ledger, model: Some(model), numbers: vec![0; 4] }
     }
 
     fn without_model(members: u64) -> Self {
@@ -208,6 +215,36 @@ fn a_mass_expiry_takes_several_blocks_and_no_overdue_offer_is_accepted() {
     let mut all = [ends(&first), ends(&banks.run(0, []))].concat();
     all.sort_by_key(|(id, _)| *id);
     assert!(all.into_iter().eq((1..=count).map(|nth| (id(nth), Expired))));
+}
+
+fn offer_of(payer: u64, nth: usize, lifetime_ms: u32) -> (u64, Operation) {
+    let transfer = Transfer::new(AccountId(payer), AccountId(payer % 3 + 1), Amount(1));
+    (payer, Operation::offer(id(nth), transfer, lifetime_ms))
+}
+
+#[test]
+fn payers_share_a_blocks_expiries_from_rules_5_on() {
+    for (rules, left) in [(RulesVersion::V4, [904, 3000, 5]), (RulesVersion::V5, [2955, 954, 0])] {
+        let mut banks = Banks::under(rules);
+        banks.run(0, (1..=2500).rev().map(|nth| offer_of(1, nth, 5)));
+        banks.run(0, (2501..=5000).map(|nth| offer_of(1, nth, 4 + nth as u32 % 3)));
+        banks.run(0, (1..=3000).map(|nth| offer_of(2, nth, 7)));
+        banks.run(0, (1..=5).map(|nth| offer_of(3, nth, 8)));
+        assert_eq!(banks.run(10, []).events.len(), BLOCK_OFFER_EXPIRIES_MAX);
+        assert_eq!([1, 2, 3].map(|id| banks.account(id).1), left);
+        banks.run(0, []);
+        assert_eq!([1, 2, 3].map(|id| banks.account(id).1), [0; 3]);
+    }
+}
+
+#[test]
+fn a_single_offer_expires_at_once_although_more_payers_wait_than_a_block_serves() {
+    let last = BLOCK_OFFER_EXPIRIES_MAX as u64 + 100;
+    let mut banks = Banks::without_model(last);
+    banks.run(0, (4..last).flat_map(|payer| (1..=3).map(move |nth| offer_of(payer, nth, 1))));
+    banks.run(0, [offer_of(last, 1, 2)]);
+    assert_eq!(banks.run(2, []).events.len(), BLOCK_OFFER_EXPIRIES_MAX);
+    assert_eq!(banks.account(last), (0, 0));
 }
 
 #[test]

@@ -362,7 +362,7 @@ fn the_age_of_an_earlier_block_at_a_peer_that_lags_is_not_counted() {
 
 #[test]
 fn an_idle_leader_cuts_a_block_when_a_hold_is_due_and_once_a_minute() {
-    let cases = [(Some(0), 100), (Some(5_000_000), 5000), (Some(u64::MAX), 60_000), (None, 60_000)];
+    let cases = [(Some(1), 100), (Some(5_000_000), 5000), (Some(u64::MAX), 60_000), (None, 60_000)];
     for (next_expiry_us, due_ms) in cases {
         let mut clock =
             LedgerClock::new(ReplicaId(0), ReplicaSet::first(1), GENESIS, Clock::default());
@@ -370,6 +370,13 @@ fn an_idle_leader_cuts_a_block_when_a_hold_is_due_and_once_a_minute() {
         let is_due = |ms| clock.is_tick_due(Clock::at(Duration::from_millis(ms)));
         assert!(!is_due(due_ms - 1) && is_due(due_ms + 15), "{next_expiry_us:?}");
     }
+}
+
+#[test]
+fn an_idle_leader_cuts_a_block_at_once_while_expiries_are_overdue() {
+    let mut clock = LedgerClock::new(ReplicaId(0), ReplicaSet::first(1), GENESIS, Clock::default());
+    clock.on_executed(TimeState { next_expiry_us: Some(0), ..TimeState::default() });
+    assert!(clock.is_tick_due(Clock::default()));
 }
 
 /// H18: a new ledger's first blocks reach the log by a recovery round, while the clocks are an hour behind.

@@ -133,7 +133,11 @@ impl Run {
 
     fn replay(&self, replay: &mut Replay, wrongs: &mut Wrongs) {
         for (height, entries) in (1..).zip(&self.blocks) {
-            replay.begin_block(Height(height), 10_000, entries.len() as u32);
+            replay.begin_block(
+                (Height(height), kestrel_types::RulesVersion::NEWEST),
+                10_000,
+                entries.len() as u32,
+            );
             (0..).zip(entries).for_each(|(index, it)| replay.apply(at(height, index), it, wrongs));
         }
     }

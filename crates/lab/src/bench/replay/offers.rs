@@ -1,11 +1,11 @@
 //! The rules of offers: each is made once, and ends once, by its payee's answer or by the ledger's time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use kestrel_types::{
     BLOCK_OFFER_EXPIRIES_MAX, Effect, Height, MemberId, OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT,
-    OfferEnd, Operation, Outcome, PaymentId, Place, Refusal,
+    OfferEnd, Operation, Outcome, PaymentId, Place, Refusal, RulesVersion,
 };
 
 use super::{Replay, Ruling};
@@ -17,8 +17,8 @@ use crate::{
     model::Payment,
 };
 
-/// The ledger's elapsed time at which some offers expire, and the block that made them.
-type Cohort = (u64, Height);
+/// The ledger's elapsed time at which some offers expire, the block that made them, and their payer.
+type Cohort = (u64, Height, MemberId);
 
 #[derive(Clone, Copy)]
 struct Open {
@@ -47,6 +47,43 @@ impl Offers {
     pub(super) fn is_empty(&self) -> bool {
         self.open.is_empty()
     }
+
+    /// Those that a block expires. `init` admits members in the order of their ids, and no later one has an account.
+    fn due(&self, rules: RulesVersion) -> Vec<(MemberId, PaymentId, RowId)> {
+        let cohorts = || self.cohorts.iter().take_while(|((end, ..), _)| *end <= self.elapsed_us);
+        let mut shares = HashMap::<MemberId, usize>::default();
+        cohorts().for_each(|((.., payer), (count, _))| *shares.entry(*payer).or_default() += count);
+        if rules >= RulesVersion::V5 && shares.values().sum::<usize>() > BLOCK_OFFER_EXPIRIES_MAX {
+            shares = self.take_turns(shares);
+        }
+        let mut due = Vec::new();
+        for ((.., payer), (count, names)) in cohorts() {
+            let (share, start) = (shares.entry(*payer).or_default(), due.len());
+            let count = (*count).min(*share).min(BLOCK_OFFER_EXPIRIES_MAX - start);
+            if count > 0 {
+                due.extend(
+                    names.iter().filter_map(|it| Some((*payer, self.open.get(it)?.id, *it))),
+                );
+                due[start..].sort_unstable();
+                due.truncate(start + count);
+                *share -= count;
+            }
+        }
+        due
+    }
+
+    /// Each payer's share of a block's expiries, if more are due than it has room for.
+    fn take_turns(&self, due: HashMap<MemberId, usize>) -> HashMap<MemberId, usize> {
+        let mut payers = Vec::from_iter(due);
+        payers.sort_unstable_by_key(|(payer, _)| (self.counts[payer], *payer));
+        let (mut turns, mut shares) = (VecDeque::from(payers), HashMap::default());
+        for _ in 0..BLOCK_OFFER_EXPIRIES_MAX {
+            let (payer, left) = turns.pop_front().expect("more are due");
+            *shares.entry(payer).or_default() += 1;
+            turns.extend((left > 1).then_some((payer, left - 1)));
+        }
+        shares
+    }
 }
 
 impl Replay {
@@ -54,28 +91,17 @@ impl Replay {
     /// requests, and are numbered after them.
     pub(in crate::bench) fn begin_block(
         &mut self,
-        height: Height,
+        (height, rules): (Height, RulesVersion),
         elapsed_us: u64,
         requests: u32,
     ) -> Vec<(Place, MemberId, PaymentId)> {
         self.offers.elapsed_us += elapsed_us;
-        let (Offers { elapsed_us, open, cohorts, .. }, mut due) = (&self.offers, Vec::new());
-        for (_, (_, names)) in cohorts.range(..=(*elapsed_us, height)) {
-            let start = due.len();
-            due.extend(
-                names.iter().filter_map(|name| open.get(name).map(|it| (it.payer, it.id, *name))),
-            );
-            // `init` admits members in the order of their ids, and no later one has an account.
-            due[start..].sort_unstable();
-            if due.len() >= BLOCK_OFFER_EXPIRIES_MAX {
-                break;
-            }
-        }
+        let due = self.offers.due(rules);
         let expire = |(index, (payer, id, name))| {
             self.end(name, OfferEnd::Expired, Place { height, index });
             (Place { height, index }, payer, id)
         };
-        (requests..).zip(due).take(BLOCK_OFFER_EXPIRIES_MAX).map(expire).collect()
+        (requests..).zip(due).map(expire).collect()
     }
 
     /// Holds a recorded offer against the rules, and opens it if they allow.
@@ -107,7 +133,8 @@ impl Replay {
         *count += 1;
         self.books.reserve(payment);
         let (payee, _) = self.books.get(payment.to).expect("it breaks no rule");
-        let cohort = (self.offers.elapsed_us + u64::from(terms.lifetime_ms) * 1000, place.height);
+        let cohort =
+            (self.offers.elapsed_us + u64::from(terms.lifetime_ms) * 1000, place.height, payer);
         let (open, names) = self.offers.cohorts.entry(cohort).or_default();
         *open += 1;
         names.push(name);
