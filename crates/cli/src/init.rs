@@ -69,7 +69,7 @@ pub(crate) struct Args {
     /// The currencies whose balances are money, which members pay in beforehand and may withdraw.
     #[arg(long, value_name = "CURRENCY", value_delimiter = ',', help_heading = "Settlement")]
     prefunded: Vec<Currency>,
-    /// The currencies whose net debits are settled elsewhere after each close.
+    /// The currencies whose net debits are settled elsewhere after each close. No other can be settled.
     #[arg(long, value_name = "CURRENCY", value_delimiter = ',', help_heading = "Settlement")]
     net: Vec<Currency>,
     /// The rules that the ledger begins with. Tests use it to get a ledger like an earlier release's.

@@ -228,6 +228,7 @@ fn settlements(height: Height) -> [Block; 2] {
         settle_net(payee, -7, 4001),
         settle_net(payer, 7, 4000),
         settle_net(payee, -7, 4001),
+        settle_net(payee, -7, 4001),
         record(prefunded),
         admin(Admin::SettleNet {
             settlement: settlement(payer, prefunded, 7),

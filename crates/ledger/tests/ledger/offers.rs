@@ -217,6 +217,27 @@ fn a_mass_expiry_takes_several_blocks_and_no_overdue_offer_is_accepted() {
     assert!(all.into_iter().eq((1..=count).map(|nth| (id(nth), Expired))));
 }
 
+#[test]
+fn from_rules_5_on_an_answer_does_not_wait_behind_a_mistimed_payment() {
+    for (rules, answered) in [(RulesVersion::V4, Effect::Mistimed), (RulesVersion::V5, SETTLED)] {
+        let mut banks = Banks::under(rules);
+        banks.send(1, offer(1, 5, 1000));
+        let pay = Operation::Transfer(Transfer::new(AccountId(2), AccountId(3), Amount(1)));
+        let mistimed = Identified { id: id(7), created_s: u32::MAX, operation: pay.clone() };
+        let operations = [Operation::Identified(mistimed.into()), accept(1), pay.with_id(id(8))];
+        let batch = Batch {
+            client: ClientId { member: MemberId(2), number: 0 },
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: operations.map(|operation| Request { seq: Seq(0), operation }).into(),
+            annex: Default::default(),
+        };
+        let executed = banks.ledger.execute(&[block(Height(2), Timestamp(0), &[batch])]).remove(0);
+        banks.model.unwrap().check(&executed);
+        assert_eq!(executed.effects, [Effect::Mistimed, answered, Effect::Mistimed]);
+    }
+}
+
 fn offer_of(payer: u64, nth: usize, lifetime_ms: u32) -> (u64, Operation) {
     let transfer = Transfer::new(AccountId(payer), AccountId(payer % 3 + 1), Amount(1));
     (payer, Operation::offer(id(nth), transfer, lifetime_ms))
