@@ -102,7 +102,9 @@ impl<D: Disk> Worker for LogWorker<D> {
                     self.log.append(Record::Truncate(height));
                     self.log.sync()?;
                 }
-                LogWork::Job(LogJob::SaveClocks(it)) => self.log.save_clocks(&it.0, &it.1),
+                LogWork::Job(LogJob::SaveClocks(it)) => {
+                    self.log.save_clocks(&it.0, &it.1, it.1.dated_at_ms)
+                }
                 LogWork::Job(LogJob::VoidBootMarker) => self.log.void_boot_marker()?,
                 LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {

@@ -31,7 +31,7 @@ mod replay;
 use std::cell::Cell;
 
 use kestrel_ledger::Ledger;
-use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room, StoredEpochs};
+use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room, StoredEpochs, Witnesses};
 use kestrel_store::{Disk, LogContents};
 use kestrel_types::{BlockId, DiskState, Globals, Height, Term};
 
@@ -106,7 +106,8 @@ pub fn boot<D: Disk>(
         mut history,
     } = files;
     store.timeline = timeline.clone();
-    let (clocks, witnesses) = log.saved_clocks()?;
+    let (clocks, mut witnesses, dated_at_ms) = log.saved_clocks::<_, Witnesses>()?;
+    witnesses.iter_mut().for_each(|it| it.dated_at_ms = dated_at_ms);
     let recovered = Recovered {
         disk_state,
         clocks,

@@ -5,7 +5,8 @@
 //!
 //! - A peer's reading shows lost time. The replica then counts in nothing, until a majority's clocks agree with its own.
 //! - It meets a peer that is no witness, such as one that has rebooted. That peer may have first read the clock after
-//!   a restore, so the two count for nothing at each other. This ends once a witness has answered a later heartbeat.
+//!   a restore, so the two count for nothing at each other. This ends once enough witnesses to make a majority with
+//!   this replica have answered a later heartbeat. Fewer prove nothing, since they may have been restored with it.
 //!   Wall clocks can also show that no time is missing from such readings: a majority's, or those of all in touch.
 //!   This machine's own must agree too, since its correction may be the only sign of a restore.
 //!
@@ -19,10 +20,11 @@ use std::time::Duration;
 use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaSet, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::boot_date::BootDate;
 use crate::{
-    clocks::{ClockReading, Clocks, LOST_TIME_MAX},
+    clocks::{ClockReading, Clocks},
     interface::{Clock, Restored},
-    message::{Greeting, Heartbeat, Standing},
+    message::{Greeting, Standing},
 };
 
 /// How long a doubt gets to end by itself.
@@ -38,6 +40,9 @@ pub struct Witnesses {
     credits: [Credit; REPLICA_IDS],
     /// The date less the raw clock, as last seen while no time was missing from that clock.
     boot_date_ms: Option<i64>,
+    /// The raw clock at that time. It is saved apart, since release 0.4.0 reads the other fields and knows no more.
+    #[serde(skip)]
+    pub dated_at_ms: Option<u64>,
 }
 
 /// What one peer's reading is worth.
@@ -64,16 +69,25 @@ impl Witnesses {
             Some(_) => Credit::Witness(clocks.series),
             None => Credit::Unmet,
         };
-        Self { credits: std::array::from_fn(credit), boot_date_ms: None }
+        Self { credits: std::array::from_fn(credit), ..Self::default() }
     }
 
     /// Whether the two differ by more than this error of the date.
     pub(super) fn differs(&self, other: &Self, error_ms_max: u64) -> bool {
-        let dates_differ = match (self.boot_date_ms, other.boot_date_ms) {
-            (Some(one), Some(other)) => one.abs_diff(other) > error_ms_max,
+        let dates_differ = match (self.boot_date(0), other.boot_date(0)) {
+            (Some(one), Some(other)) => one.error_ms(other) > error_ms_max,
             (one, other) => one != other,
         };
         dates_differ || self.credits != other.credits
+    }
+
+    /// One that was saved without its time counts as seen at `raw_ms`.
+    fn boot_date(&self, raw_ms: u64) -> Option<BootDate> {
+        Some(BootDate { ms: self.boot_date_ms?, at_ms: self.dated_at_ms.unwrap_or(raw_ms) })
+    }
+
+    fn set_boot_date(&mut self, date: BootDate) {
+        (self.boot_date_ms, self.dated_at_ms) = (Some(date.ms), Some(date.at_ms));
     }
 }
 
@@ -84,6 +98,10 @@ pub(super) struct Doubt {
     pub(super) relies_on_memory: bool,
     peers: [Peer; REPLICA_IDS],
     accusation: Option<Accusation>,
+    /// A boot date with which a witness's wall clock has agreed, and when. A majority has yet to bear it out.
+    next_date: Option<(Duration, BootDate)>,
+    /// When a fresh replica met its first witness, for as long as it takes all that it meets for witnesses.
+    first_met_at: Option<Duration>,
     /// For how long it has been in doubt, and for how much of that it could have recovered.
     waited: Duration,
     spurned: Duration,
@@ -97,6 +115,8 @@ struct Peer {
     raw_ms: Option<u64>,
     /// The latest heartbeat of this process that it has repeated.
     answered: Option<Duration>,
+    /// The latest that it has repeated as a witness, with a reading that showed no lost time.
+    borne_out: Option<Duration>,
     /// Whether it is trusted and not in doubt.
     is_sound: bool,
     /// Its reading, until that is borne out.
@@ -130,6 +150,8 @@ impl Doubt {
             relies_on_memory,
             peers,
             accusation,
+            next_date: None,
+            first_met_at: None,
             waited,
             spurned,
             reviewed_at,
@@ -146,7 +168,12 @@ impl Doubt {
 
     /// Whether the peer and this replica may be counted together, unless this one is accused.
     pub(super) fn knows(&self, peer: ReplicaId) -> bool {
-        self.credit(peer).series().is_some() || !self.voters.contains(peer) || self.is_fresh()
+        let is_known = match self.credit(peer) {
+            Credit::Witness(_) => true,
+            Credit::Unmet => self.first_met_at.is_some(),
+            Credit::Lapsed => false,
+        };
+        is_known || !self.voters.contains(peer) || self.is_fresh()
     }
 
     pub(super) fn is_in_doubt(&self, now: Duration) -> bool {
@@ -170,11 +197,12 @@ impl Doubt {
             if has_lapsed { Credit::Lapsed } else { Credit::Unmet };
     }
 
-    /// Takes a voter's greeting, which arrives when this machine's clock says `own`.
+    /// Takes a voter's greeting, which arrives when this machine's clock says `own`. A heartbeat comes with
+    /// that voter's standing and wall clock.
     pub(super) fn hear(
         &mut self,
         from: ReplicaId,
-        (greeting, heartbeat): (&Greeting, Option<&Heartbeat>),
+        (greeting, heartbeat): (&Greeting, Option<(Standing, Timestamp)>),
         own: ClockReading,
         clock: Clock,
     ) {
@@ -182,9 +210,9 @@ impl Doubt {
         let (raw_ms, answered) = (Some(greeting.own_clock.raw_ms), greeting.latest_heard());
         let is_late = raw_ms <= peer.raw_ms;
         (peer.raw_ms, peer.answered) = (peer.raw_ms.max(raw_ms), peer.answered.max(answered));
-        if let Some(heartbeat) = heartbeat {
+        if let Some((standing, _)) = heartbeat {
             let is_in_doubt = greeting.supplement.as_ref().is_some_and(|it| it.is_in_doubt);
-            peer.is_sound = heartbeat.standing != Standing::Recovering && !is_in_doubt;
+            peer.is_sound = standing != Standing::Recovering && !is_in_doubt;
         }
         let Some(reading) = self.comparable(from, greeting, own) else {
             return if !is_late {
@@ -197,20 +225,25 @@ impl Doubt {
             (it.accusers, it.agreeing) = (it.accusers.with(from), it.agreeing.without(from));
             return;
         }
-        let boot_date = heartbeat.map(|it| boot_date_ms(it.time.wall, reading.raw_ms));
-        let own_boot_date = Some(boot_date_ms(clock.wall, own.raw_ms));
-        let is_dated =
-            [boot_date, own_boot_date].iter().all(|it| agree(*it, self.witnesses.boot_date_ms));
+        let boot_date = heartbeat.map(|(_, wall)| BootDate::of(wall, reading.raw_ms));
+        let own_boot_date = BootDate::of(clock.wall, own.raw_ms);
+        let is_dated = (self.witnesses.boot_date(own.raw_ms).zip(boot_date))
+            .is_some_and(|(saved, it)| saved.admits(it) && saved.admits(own_boot_date));
         let is_witness = self.knows(from);
         match &mut self.accusation {
             Some(it) if answered < Some(it.since) || it.accusers.contains(from) => {}
             Some(it) => it.agreeing.set(from, it.agreeing.contains(from) || is_witness || is_dated),
             None if is_witness => {
-                if agree(boot_date, own_boot_date) {
-                    self.witnesses.boot_date_ms = own_boot_date;
+                if self.relies_on_memory && self.is_fresh() {
+                    self.first_met_at = Some(clock.monotonic);
+                }
+                if boot_date.is_some_and(|it| own_boot_date.admits(it)) {
+                    self.next_date.get_or_insert((clock.monotonic, own_boot_date));
                 }
                 self.witnesses.credits[from.index()] = Credit::Witness(reading.series);
-                self.promote(|it| answered > Some(it.since));
+                let peer = &mut self.peers[from.index()];
+                peer.borne_out = peer.borne_out.max(answered);
+                self.consult_witnesses();
             }
             None => {
                 let first = Unproven { since: clock.monotonic, series: own.series, is_dated };
@@ -224,6 +257,21 @@ impl Doubt {
                 }
             }
         }
+    }
+
+    /// Believes all that it saw before the latest heartbeat that a majority has borne out.
+    fn consult_witnesses(&mut self) {
+        let mut answers = [None; REPLICA_IDS];
+        for id in self.voters.iter().filter(|id| self.credit(*id).series().is_some()) {
+            answers[id.index()] = self.peers[id.index()].borne_out;
+        }
+        answers.sort_unstable_by(|one, other| other.cmp(one));
+        let Some(through) = answers[self.voters.quorum().saturating_sub(2)] else { return };
+        self.first_met_at = None;
+        if let Some((_, date)) = self.next_date.take_if(|(at, _)| *at < through) {
+            self.witnesses.set_boot_date(date);
+        }
+        self.promote(|it| it.since < through);
     }
 
     /// The peer's reading, if it can be held against this machine's clock. One that was borne out stays good in the next series.
@@ -257,8 +305,8 @@ impl Doubt {
     }
 
     /// This observer has found that its epoch was still open at that time, so it had then forgotten no vote.
-    pub(super) fn on_current(&mut self, at: Duration, boot_date_ms: i64) {
-        self.witnesses.boot_date_ms = Some(boot_date_ms);
+    pub(super) fn on_current(&mut self, at: Duration, boot_date: BootDate) {
+        self.witnesses.set_boot_date(boot_date);
         self.promote(|it| it.since < at);
     }
 
@@ -285,10 +333,15 @@ impl Doubt {
     pub(super) fn review(&mut self, clock: Clock) -> Result<(), Restored> {
         let now = clock.monotonic;
         let turn = (now - std::mem::replace(&mut self.reviewed_at, now)).min(TURN_MAX);
+        let raw_ms = clock.raw.as_millis() as u64;
         if self.is_fresh() && !self.is_accused() {
-            self.witnesses.boot_date_ms =
-                Some(boot_date_ms(clock.wall, clock.raw.as_millis() as u64));
+            self.witnesses.set_boot_date(BootDate::of(clock.wall, raw_ms));
+        } else if let Some(date) = self.witnesses.boot_date(raw_ms) {
+            // Time in doubt allows for no drift, or a long wait would excuse the very loss that began it.
+            let doubted_ms = if self.is_in_doubt(now) { turn.as_millis() as u64 } else { 0 };
+            self.witnesses.set_boot_date(BootDate { at_ms: date.at_ms + doubted_ms, ..date });
         }
+        self.first_met_at.take_if(|at| now >= *at + DOUBT_TIMEOUT);
         // Nobody could bear out the clock of a sole voter.
         if self.voters.len() == 1 {
             self.promote(|_| true);
@@ -364,11 +417,5 @@ fn count(some: ReplicaSet, voters: ReplicaSet) -> usize {
     some.iter().filter(|id| voters.contains(*id)).count()
 }
 
-/// The date at which a raw clock said zero, if it has lost no time. Lost time makes it later.
-pub(super) fn boot_date_ms(wall: Timestamp, raw_ms: u64) -> i64 {
-    ((wall.0 / 1000) as i64).saturating_sub_unsigned(raw_ms)
-}
-
-fn agree(one_ms: Option<i64>, other_ms: Option<i64>) -> bool {
-    one_ms.zip(other_ms).is_some_and(|(a, b)| Duration::from_millis(a.abs_diff(b)) <= LOST_TIME_MAX)
-}
+#[cfg(test)]
+mod tests;

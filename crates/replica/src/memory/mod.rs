@@ -14,6 +14,7 @@
 //! every message to it carries the greeting, and its blocks, votes and answers are held back. After a mere
 //! silence, it is also enough that the peer's own greeting arrives in time to show that it has lost none.
 
+mod boot_date;
 mod doubt;
 mod heard;
 mod observers;
@@ -315,7 +316,11 @@ impl MemoryCheck {
         }
         self.note_series(from, greeting.own_clock.series);
         if self.doubt.voters.contains(from) {
-            let heartbeat = if let Message::Heartbeat(it) = message { Some(&**it) } else { None };
+            let heartbeat = if let Message::Heartbeat(it) = message {
+                Some((it.standing, it.time.wall))
+            } else {
+                None
+            };
             self.doubt.hear(from, (greeting, heartbeat), self.clocks.own(clock.raw), clock);
             if self.doubt.acquits(self.clocks.series) {
                 self.clocks.series = self.clocks.series.wrapping_add(1);

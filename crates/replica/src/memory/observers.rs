@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_types::ReplicaId;
 
-use super::{MemoryCheck, Witnesses, doubt::boot_date_ms};
+use super::{MemoryCheck, Witnesses, boot_date::BootDate};
 use crate::{
     clocks::{Clocks, SERIES_PER_BOOT},
     interface::Clock,
@@ -19,7 +19,7 @@ pub(super) struct Observing {
     /// Since when either clock has seemed to have lost time against the other.
     parted_at: Option<Duration>,
     /// A moment after which it has yet to be current, and its boot date by the wall clock of that moment.
-    dated: Option<(Duration, i64)>,
+    dated: Option<(Duration, BootDate)>,
 }
 
 impl MemoryCheck {
@@ -68,10 +68,10 @@ impl MemoryCheck {
             self.clocks = Clocks::default();
             self.clocks.series = series;
         }
-        if let Some((at, boot_date_ms)) = dated.take_if(|(at, _)| Some(*at) <= current_at) {
-            self.doubt.on_current(at, boot_date_ms);
+        if let Some((at, boot_date)) = dated.take_if(|(at, _)| Some(*at) <= current_at) {
+            self.doubt.on_current(at, boot_date);
         }
-        dated.get_or_insert((now, boot_date_ms(clock.wall, clock.raw.as_millis() as u64)));
+        dated.get_or_insert((now, BootDate::of(clock.wall, clock.raw.as_millis() as u64)));
         self.take_unsaved(clock)
     }
 }

@@ -4,9 +4,10 @@
 //! boot marker-CLUSTER-REPLICA = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE,
 //!                                 writes u64 LE, generation's term u64 LE, its height u64 LE)
 //! clocks-CLUSTER-REPLICA  = frame("KSTL-CLS", version, hash of the boot id, the readings) frame(the witnesses)
+//!                           frame(the raw clock at which their boot date was seen)
 //! ```
 //!
-//! Release 0.3.0 neither reads nor writes the frame of the witnesses.
+//! Release 0.3.0 reads and writes only the first frame of the clocks, and 0.4.0 the first two.
 //!
 //! The marker lives in memory and is never synced, since it must not outlive the machine's boot. It names
 //! the last synced write *before* anything that rests on that write is sent, so a log that bears it
@@ -85,20 +86,26 @@ impl<D: Disk> BootMarker<D> {
         &self,
         clocks: &impl Serialize,
         witnesses: &impl Serialize,
+        dated_at_ms: Option<u64>,
     ) -> io::Result<()> {
         let mut bytes = CLOCKS_FORMAT.encode(&(self.boot, clocks));
         frame::append(&mut bytes, 0, witnesses);
+        dated_at_ms.iter().for_each(|it| frame::append(&mut bytes, 0, it));
         self.disk.replace(&self.clocks_name, &bytes)
     }
 
     pub(super) fn saved_clocks<C: DeserializeOwned, W: DeserializeOwned>(
         &self,
-    ) -> io::Result<(Option<C>, Option<W>)> {
+    ) -> io::Result<(Option<C>, Option<W>, Option<u64>)> {
         let bytes = self.disk.read(&self.clocks_name)?.unwrap_or_default();
-        let Some((first, rest)) = frame::split(&bytes, 0) else { return Ok((None, None)) };
+        let Some((first, rest)) = frame::split(&bytes, 0) else { return Ok((None, None, None)) };
         let (boot, clocks): (Digest, C) = CLOCKS_FORMAT.decode(&self.clocks_name, first)?;
-        let witnesses = frame::decode(rest, 0).map(|(witnesses, _)| witnesses);
-        Ok(if boot == self.boot { (Some(clocks), witnesses) } else { (None, None) })
+        if boot != self.boot {
+            return Ok((None, None, None));
+        }
+        let (witnesses, rest) = frame::decode(rest, 0).unzip();
+        let dated_at_ms = rest.and_then(|rest| frame::decode(rest, 0)).map(|(at_ms, _)| at_ms);
+        Ok((Some(clocks), witnesses, dated_at_ms))
     }
 
     fn encode(&self, Mark { nonce, writes, generation }: Mark) -> Vec<u8> {

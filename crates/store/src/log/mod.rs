@@ -283,8 +283,13 @@ impl<D: Disk> Log<D> {
     }
 
     /// Keeps readings of the replicas' clocks and their witnesses beside the boot marker, until the machine reboots.
-    pub fn save_clocks(&self, clocks: &impl Serialize, witnesses: &impl Serialize) {
-        if let Err(error) = self.boot_marker.save_clocks(clocks, witnesses) {
+    pub fn save_clocks(
+        &self,
+        clocks: &impl Serialize,
+        witnesses: &impl Serialize,
+        dated_at_ms: Option<u64>,
+    ) {
+        if let Err(error) = self.boot_marker.save_clocks(clocks, witnesses, dated_at_ms) {
             tracing::warn!(%error, "cannot save the peers' clocks beside the boot marker");
         }
     }
@@ -292,7 +297,7 @@ impl<D: Disk> Log<D> {
     /// What was last [saved](Self::save_clocks) in this boot of the machine.
     pub fn saved_clocks<C: DeserializeOwned, W: DeserializeOwned>(
         &self,
-    ) -> io::Result<(Option<C>, Option<W>)> {
+    ) -> io::Result<(Option<C>, Option<W>, Option<u64>)> {
         self.boot_marker.saved_clocks()
     }
 
