@@ -82,7 +82,7 @@ impl<D: Disk> Space<D> {
         }
     }
 
-    /// Grows the ballast if that is due, and says how much room is left.
+    /// Grows the ballast if that is due, and says how much room is left. The history learns what its caches may take.
     pub(crate) fn review(&mut self, now: Duration, snapshot_bytes: u64) -> io::Result<Room> {
         let within = |bytes: u64, (least, most)| bytes.clamp(least, most);
         let history_bytes = self.history.extent().bytes;
@@ -96,12 +96,15 @@ impl<D: Disk> Space<D> {
             self.retry_at = now + RETRY_INTERVAL;
         }
         let by_inodes = if ballast > 0 { self.review_inodes(reserve)? } else { Room::Ample };
-        Ok(match self.held_bytes {
+        let above_reserve = (free - self.held_bytes).checked_sub(reserve + 2 * snapshot_bytes);
+        let room = match self.held_bytes {
             0 if ballast > 0 => Room::Exhausted,
             _ if by_inodes != Room::Ample => by_inodes,
-            _ if ballast > 0 && free - self.held_bytes < reserve + 2 * snapshot_bytes => Room::Low,
+            _ if ballast > 0 && above_reserve.is_none() => Room::Low,
             _ => Room::Ample,
-        })
+        };
+        self.history.report_room(above_reserve.filter(|_| room == Room::Ample).unwrap_or(0));
+        Ok(room)
     }
 
     fn review_inodes(&mut self, reserve_bytes: u64) -> io::Result<Room> {

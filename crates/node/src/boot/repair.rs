@@ -36,6 +36,8 @@ impl<D: Disk> Files<D> {
         let Inspected { store, scanned, life, history_owner, replaces_through, .. } = inspected;
         release_ballast(disk)?;
         let mut history = History::open_at(disk.clone(), options.history, history_owner)?;
+        // The ballast's space is for the start alone.
+        history.reader().report_room(0);
         let owner = life.owner;
         let (mut log, mut contents) =
             Log::open_scanned(scanned, disk.clone(), boot_marker, life, options.log)?;

@@ -146,6 +146,10 @@ impl Catalog {
         }
     }
 
+    pub(super) fn summary_of(&self, serial: Serial) -> Option<Summary> {
+        self.segments.iter().map(|it| it.summary).find(|it| it.serial == serial)
+    }
+
     /// The segments that do not end before this height, lowest first.
     pub(super) fn segments_from(&self, height: Height) -> impl ExactSizeIterator<Item = &Segment> {
         self.segments.range(self.position(height)..)

@@ -134,6 +134,10 @@ impl<F: File> Draft<F> {
         Ok(Self { serial, file, buffer: vec![0; HEAD_BYTES as usize] })
     }
 
+    pub(super) fn written_bytes(&self) -> u64 {
+        self.file.size
+    }
+
     /// Adds bytes that are no page.
     pub(super) fn add_bytes(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);

@@ -9,7 +9,7 @@ use super::{
     index::{Indexed, read_head, skip::SkipIndex},
     volumes::{Listing, Synopsis},
 };
-use crate::{Disk, File};
+use crate::{Disk, File, Volume};
 
 impl<D: Disk> History<D> {
     /// Lists the sealed segments and the skip indexes in the order of their serials. Returns the serials that have
@@ -19,7 +19,10 @@ impl<D: Disk> History<D> {
         for (volume, synopsis) in synopses {
             let later = serials.split_off(&Serial(volume.first_number()));
             self.open_each(mem::replace(&mut serials, later), &mut unsealed)?;
-            if !self.take_heads(&synopsis, &mut unsealed)? {
+            if self.take_heads(&synopsis, &mut unsealed)? {
+                let first = volume.first_number();
+                self.shared.unopened.write().insert(first..=first + Volume::NUMBERS - 1);
+            } else {
                 serials.extend(Serial::among(&self.shared.disk.list_volume(volume)?));
             }
         }

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, io, sync::atomic::AtomicBool};
 
 use kestrel_types::Height;
 use parking_lot::{Mutex, RwLock};
+use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -16,6 +17,7 @@ use super::{
         cache::{Cache, Decoded},
         live::Live,
     },
+    room::Room,
 };
 
 pub(super) struct Shared<D> {
@@ -28,6 +30,9 @@ pub(super) struct Shared<D> {
     pub(super) refuted: Mutex<BTreeSet<Height>>,
     /// Files in which the operating system has refused a read, for the writer to try again.
     pub(super) unreadable: Mutex<BTreeSet<Serial>>,
+    /// The serials in closed volumes whose files nobody has compared with their heads yet.
+    pub(super) unopened: RwLock<RangeInclusiveSet<u64>>,
+    pub(super) room: Room,
     pub(super) id_index: RwLock<IdIndex>,
     /// Whether a reader may have marked a file of that index as damaged.
     pub(super) has_damaged_ids: AtomicBool,
@@ -51,6 +56,8 @@ impl<D> Shared<D> {
         let (live, newest_event) = Default::default();
         Self {
             disk,
+            unopened: RwLock::default(),
+            room: Room::default(),
             id_index: RwLock::default(),
             has_damaged_ids: AtomicBool::new(false),
             feed_cache: RwLock::default(),

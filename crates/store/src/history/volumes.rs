@@ -6,7 +6,7 @@
 //!
 //! The file is written once the volume takes no more segments. It is only a cache: a start that finds it missing or
 //! damaged, or finds that the volume has gained or lost a name, opens that volume's files and writes it again. What
-//! changes inside a file is found by its next reader, or by the scrub.
+//! changes inside a file is found [at its first use](super::repair), or by the scrub.
 //!
 //! Release 0.3.0 knows no volumes, so a history has none until it holds a block of rules 4.
 
@@ -23,12 +23,9 @@ use super::{
     catalog::{Catalog, Stage},
     files::Serial,
     index::{Head, Indexed},
-    segment::{FileHead, Origin, Salt, Summary},
+    segment::{Origin, Salt, Summary},
 };
-use crate::{
-    Disk, Volume, frame,
-    version::{Format, unsupported},
-};
+use crate::{Disk, Volume, frame, version::Format};
 
 const PREFIX: &str = "history-heads-";
 const FORMAT: Format = Format { kind: *b"KSTL-VOL", version: 1 };
@@ -113,6 +110,11 @@ impl Listing {
         }
         Ok(Self { synopses, serials })
     }
+}
+
+/// Whether a start would take this volume's heads for its files.
+pub(super) fn is_closed(disk: &impl Disk, volume: Volume) -> bool {
+    disk.open(&heads_file(volume)).is_ok()
 }
 
 /// Has every later start open this volume's files.
@@ -212,23 +214,5 @@ impl<D: Disk> History<D> {
         let heads = heads_in(&self.shared.catalog.read(), &closed);
         heads.into_iter().try_for_each(|(volume, heads)| write_heads(disk, volume, salt, heads))?;
         keep_only_heads_of(disk, disk.volumes()?)
-    }
-
-    /// Fails for a file of another directory that has overwritten one which the start did not open. Its blocks must
-    /// not be salvaged before a start has checked their lineage.
-    pub(super) fn require_checked(&self, serial: Serial) -> io::Result<()> {
-        let (disk, name) = (&self.shared.disk, serial.blocks_file());
-        let Some(volume) = serial.volume().filter(|it| disk.open(&heads_file(*it)).is_ok()) else {
-            return Ok(());
-        };
-        let head = disk.open(&name).and_then(|file| FileHead::read(&name, &file));
-        if head.is_ok_and(|it| it.is_some_and(|it| it.salt != self.manifest.owner.salt)) {
-            distrust(disk, volume)?;
-            return Err(unsupported(format!(
-                "{name} has been overwritten with a file of another data directory. Start the replica again, \
-                 and it will check whose blocks those are"
-            )));
-        }
-        Ok(())
     }
 }

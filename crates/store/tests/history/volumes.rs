@@ -1,7 +1,7 @@
 //! Volumes, whose files a start does not open, through crashes, damage and retention.
 
 use kestrel_store::{Disk, History, HistoryOptions, RealDisk, SimDisk};
-use kestrel_types::{Height, RulesVersion};
+use kestrel_types::{Height, RulesVersion, Term};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -149,6 +149,32 @@ fn a_file_of_another_directory_that_overwrites_one_is_not_salvaged() {
     assert!(unanswered(&history.reader(), &chain) > 0);
     assert!(history.repair().unwrap_err().to_string().contains("another data directory"));
     assert_eq!(named(&disk, "history-heads-"), heads[1..]);
+}
+
+/// The lost timeline's files have the disk's own salt. In the first form they also have the same heights and offsets.
+#[test]
+fn a_file_of_a_lost_timeline_is_neither_read_nor_salvaged() {
+    let options = |blocks| HistoryOptions { segment_blocks_max: blocks, ..options(3) };
+    for (term, lost_blocks) in [(Term(2), 4), (Term(1 << 60), 3), (Term(1 << 60), 5)] {
+        let (whole, lost) = (SimDisk::new(), SimDisk::new());
+        let chain = Chain::in_term(term, RulesVersion::V4, 5, 80);
+        filled(&whole, options(4), &chain);
+        filled(&lost, options(lost_blocks), &self::chain(5, 80));
+        let closed =
+            named(&whole, "history-10000").into_iter().filter(|it| it.ends_with(".blocks"));
+        let names = Vec::from_iter(closed.filter(|it| lost.open(it).is_ok()).take(6));
+        assert_eq!(names.len(), 6);
+        for (name, with_index) in names.iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (disk, index) = (whole.copy(), name.replace(".blocks", ".index"));
+            for name in [name].into_iter().chain(with_index.then_some(&index)) {
+                disk.replace(name, &lost.read(name).unwrap().unwrap()).unwrap();
+            }
+            let mut history = History::open(disk, options(4)).unwrap();
+            assert!(unanswered(&history.reader(), &chain) > 0);
+            let error = history.repair().unwrap_err().to_string();
+            assert!(error.contains(name) && error.contains("timeline"), "{error}");
+        }
+    }
 }
 
 #[test]

@@ -36,6 +36,18 @@ use crate::{
 const STORED_PER_PENDING: usize = 16;
 /// It also begins once this many are pending. They take about 10 bytes each, and a start loads them again.
 const PENDING_MAX: usize = 48 << 20;
+/// While sweeps are held up, loading stops at so many full slices of pending entries, which is as many by default,
+/// or at what a start may load if that is more.
+const PENDING_SLICES_MAX: usize = 24;
+/// A start reads up to this many entries for each that may be pending. The files' coverage lags by up to twice as
+/// many, and an offer has two. It reads more only to make a lost file again, which can wait.
+const READ_PER_PENDING: usize = 8;
+/// A start opens each segment that the files do not cover. So all files are also swept once this many with ids have
+/// been sealed, or one for each so many stored entries if that is more.
+const UNCOVERED_SEGMENTS_MIN: usize = 256;
+const STORED_PER_UNCOVERED_SEGMENT: usize = 1 << 16;
+/// What an entry takes of its file, with its part of the filter.
+const ENTRY_BYTES: usize = 11;
 /// Gateways wait while entries are added, so the lock is given up after this many.
 const INSERTS_PER_LOCK: usize = 512;
 
@@ -49,6 +61,10 @@ pub(in crate::history) struct Keeper<D: Disk> {
     retry_at: usize,
     /// How many entries are to be swept for those that were appended.
     owed: usize,
+    /// How many segments with ids have been sealed or loaded since a sweep of all files was last ordered.
+    uncovered_segments: usize,
+    /// How many sweeps of that are left.
+    sweeps_left: usize,
     next_generation: u64,
 }
 
@@ -119,14 +135,19 @@ impl<D: Disk> Keeper<D> {
             pending: slices.iter().map(|it| it.pending.len()).sum(),
             retry_at: 0,
             owed: 0,
+            uncovered_segments: 0,
+            sweeps_left: 0,
         };
         *shared.id_index.write() = IdIndex::new(layout, slices, known);
         // An index that lacks far more is being made again, which takes sweeps and must not hold up the start.
+        let (usual, mut read) = (pending_max(keeper.stored, &shared.options), 0);
         while shared.options.open_threads > 1
-            && keeper.pending < 2 * pending_max(keeper.stored, &shared.options)
-            && let Some(added) = keeper.loader.load_many(shared)
+            && keeper.pending < 2 * usual
+            && read / READ_PER_PENDING < usual
+            && let Some(round) = keeper.loader.load_many(shared)
         {
-            keeper.pending += added;
+            keeper.pending += round.added;
+            read += round.read;
         }
         Ok(keeper)
     }
@@ -171,6 +192,11 @@ impl<D: Disk> Keeper<D> {
         }
     }
 
+    /// Takes note that a segment with ids has been sealed.
+    pub(in crate::history) fn note_sealed_segment(&mut self) {
+        self.uncovered_segments += 1;
+    }
+
     /// Forgets the heights that the history no longer holds, since other blocks may take them.
     pub(in crate::history) fn forget_missing(shared: &Shared<D>) {
         let held = held(&shared.catalog.read());
@@ -182,12 +208,33 @@ impl<D: Disk> Keeper<D> {
         if shared.has_damaged_ids.swap(false, Ordering::Acquire) {
             self.discard_damaged(shared);
         }
-        if self.sweep_step(shared) {
-            return true;
+        self.plan_covering_sweeps(shared);
+        // Appended ids are swept in proportion whatever the room, like the blocks that bring them. The rest can wait.
+        let step_bytes = (ENTRY_BYTES * STEP_ENTRIES.min(shared.options.id_slice_entries)) as u64;
+        if self.has_sweep(shared) && shared.room.take(step_bytes) {
+            return self.sweep_step(shared);
+        }
+        let usual = pending_max(self.stored, &shared.options);
+        if self.pending
+            > shared.options.id_slice_entries.saturating_mul(PENDING_SLICES_MAX).max(2 * usual)
+        {
+            return false;
         }
         let step = self.loader.read(shared);
         self.insert(shared, &step.ids, |slice, height| slice.lacking.contains(&height.0));
-        self.loader.finish(shared, &step) || self.is_due(shared)
+        self.loader.finish(shared, &step)
+            || self.has_sweep(shared) && shared.room.bytes() >= step_bytes
+    }
+
+    fn plan_covering_sweeps(&mut self, shared: &Shared<D>) {
+        self.uncovered_segments += std::mem::take(&mut self.loader.segments);
+        let segments_max = UNCOVERED_SEGMENTS_MIN.max(self.stored / STORED_PER_UNCOVERED_SEGMENT);
+        if self.uncovered_segments > segments_max {
+            let index = shared.id_index.read();
+            if !index.is_loading {
+                (self.uncovered_segments, self.sweeps_left) = (0, index.slices.len());
+            }
+        }
     }
 
     fn discard_damaged(&mut self, shared: &Shared<D>) {
@@ -217,15 +264,20 @@ impl<D: Disk> Keeper<D> {
         self.pending > pending_max(self.stored, &shared.options).max(self.retry_at)
     }
 
+    fn has_sweep(&self, shared: &Shared<D>) -> bool {
+        self.sweep.is_some() || self.sweeps_left > 0 || self.is_due(shared)
+    }
+
     /// Says whether there was a step to take.
     fn sweep_step(&mut self, shared: &Shared<D>) -> bool {
-        if self.sweep.is_none() && !self.is_due(shared) {
+        if !self.has_sweep(shared) {
             return false;
         }
         if let Err(error) = self.try_sweep_step(shared) {
             tracing::warn!(%error, "cannot rewrite a file of the index of payment ids");
             self.abandon_sweep(shared);
             self.retry_at = self.pending + self.pending / STORED_PER_PENDING;
+            self.sweeps_left = 0;
             self.discard_damaged(shared);
         }
         true
@@ -243,6 +295,7 @@ impl<D: Disk> Keeper<D> {
             self.pending = index.slices.iter().map(|it| it.pending.len()).sum();
             self.stored = index.slices.iter().map(Slice::stored_entries).sum();
             (self.sweep, self.retry_at) = (None, 0);
+            self.sweeps_left = self.sweeps_left.saturating_sub(1);
         }
         Ok(())
     }

@@ -1,7 +1,10 @@
 //! Reads the ids that any slice lacks from the segments' own indexes, the newest first: a step at a time, or at a
 //! start many segments at once.
 
-use std::io;
+use std::{
+    io, mem,
+    sync::atomic::{AtomicUsize, Ordering},
+};
 
 use kestrel_types::Height;
 use rangemap::RangeInclusiveSet;
@@ -27,8 +30,13 @@ use crate::{
 /// What a segment counts for besides its rows.
 const SEGMENT_ROWS: usize = 16;
 
-/// So many segments are loaded at once. Their entries take about 100 MB meanwhile.
-const SEGMENTS_AT_ONCE: usize = 256;
+/// What opening a segment's index counts for besides its bytes.
+const SEGMENT_BYTES: u64 = 16 << 10;
+/// And as so many entries that were read.
+const SEGMENT_ENTRIES: usize = 64;
+/// A round reads this many bytes of indexes for each entry of a full slice. An id has at least four bytes there, and
+/// takes sixteen in memory meanwhile, so a round takes at most about 270 MB.
+const ROUND_BYTES_PER_ENTRY: u64 = 32;
 
 /// How far the loading has got.
 #[derive(Default)]
@@ -39,6 +47,15 @@ pub(super) struct Loader {
     failed: RangeInclusiveSet<u64>,
     /// The segment that is partly read, and its next row.
     next: Option<(Serial, Posting)>,
+    /// How many sealed segments with ids it has read, until the keeper takes that count.
+    pub(super) segments: usize,
+}
+
+/// What one round at a start has done.
+pub(super) struct Round {
+    pub(super) added: usize,
+    /// How many entries the segments gave, whether or not a slice lacked them.
+    pub(super) read: usize,
 }
 
 /// What one step has read.
@@ -84,12 +101,7 @@ impl Loader {
             drop(catalog);
             let from = self.next.take().filter(|it| it.0 == serial).unzip().1.unwrap_or_default();
             let rest = table.map_or(Ok(None), |root| {
-                read_ids(
-                    &IndexFile::open(&shared.disk, serial)?,
-                    Cursor::new(root),
-                    from,
-                    &mut rows,
-                )
+                read_ids(&shared.open_index(serial)?, Cursor::new(root), from, &mut rows)
             });
             let height = |row: Posting| Height(first.0 + u64::from(row.position()));
             step.ids.extend(rows.into_iter().filter(is_id).map(|row| (row, height(row))));
@@ -98,7 +110,10 @@ impl Loader {
                     self.next = Some((serial, next));
                     break;
                 }
-                Ok(None) => step.finished.insert(heights(&summary)),
+                Ok(None) => {
+                    self.segments += usize::from(table.is_some());
+                    step.finished.insert(heights(&summary));
+                }
                 Err(error) => {
                     shared.report(serial, &error);
                     self.failed.insert(heights(&summary));
@@ -109,27 +124,36 @@ impl Loader {
         step
     }
 
-    /// Loads the newest sealed segments that are wanted, on all threads. Says how many entries that has added, or `None`
-    /// if no such segment is left that can be read.
-    pub(super) fn load_many(&mut self, shared: &Shared<impl Disk>) -> Option<usize> {
+    /// Loads the newest sealed segments that are wanted, on all threads. Gives `None` if no such segment is left that
+    /// can be read.
+    pub(super) fn load_many(&mut self, shared: &Shared<impl Disk>) -> Option<Round> {
         let (threads, catalog) = (shared.options.open_threads, shared.catalog.read());
         let wanted = self.wanted.iter().rev().flat_map(|heights| {
             catalog.segments_between(Height(*heights.start()), Height(*heights.end())).rev()
         });
         let sealed = wanted.filter_map(|segment| match segment.stage {
-            Stage::Sealed { tables, .. } => Some((segment.summary, tables.ids)),
+            Stage::Sealed { tables, index_bytes } => {
+                Some((segment.summary, tables.ids, index_bytes))
+            }
             Stage::Unsealed(_) => None,
         });
-        let segments = Vec::from_iter(sealed.take(SEGMENTS_AT_ONCE));
+        let mut bytes_left =
+            ROUND_BYTES_PER_ENTRY.saturating_mul(shared.options.id_slice_entries as u64);
+        let segments = Vec::from_iter(sealed.map_while(|(summary, table, index_bytes)| {
+            let cost = table.map_or(0, |_| SEGMENT_BYTES + index_bytes);
+            let left = bytes_left.saturating_sub(cost);
+            (mem::replace(&mut bytes_left, left) > 0).then_some((summary, table))
+        }));
         drop(catalog);
 
-        let mut index = shared.id_index.write();
-        let read = map_on(threads, segments.into_iter(), |(summary, table)| {
-            let entries = table.map(|root| lacking_entries(&shared.disk, &index, &summary, root));
+        let (mut index, read) = (shared.id_index.write(), AtomicUsize::new(0));
+        let with_ids = segments.iter().filter(|(_, table)| table.is_some()).count();
+        let found = map_on(threads, segments.into_iter(), |(summary, table)| {
+            let entries = table.map(|root| lacking_entries(shared, &index, &summary, root, &read));
             Some((heights(&summary), entries.transpose().ok()?.unwrap_or_default()))
         });
         let (finished, entries): (RangeInclusiveSet<_>, Vec<_>) =
-            read.into_iter().flatten().unzip();
+            found.into_iter().flatten().unzip();
         let added = map_on(threads, index.slices.iter_mut(), |slice| {
             let (first, last) = (slice.prefix.first_entry(), slice.prefix.last_entry());
             let own = entries.iter().map(|all| {
@@ -141,7 +165,9 @@ impl Loader {
             if own.is_empty() { 0 } else { slice.pending.merge(&own) }
         });
         finished.iter().for_each(|heights| self.wanted.remove(heights.clone()));
-        (!finished.is_empty()).then(|| added.into_iter().sum())
+        self.segments += with_ids;
+        let read = read.into_inner() + with_ids * SEGMENT_ENTRIES;
+        (!finished.is_empty()).then(|| Round { added: added.into_iter().sum(), read })
     }
 
     /// Takes note that the slices have the step's ids, and says whether the pass goes on. The next pass tries again
@@ -163,19 +189,21 @@ impl Loader {
     }
 }
 
-/// The entries of a sealed segment for the slices that lack any of its heights, sorted.
+/// The entries of a sealed segment for the slices that lack any of its heights, sorted. It counts all in `read`.
 fn lacking_entries(
-    disk: &impl Disk,
+    shared: &Shared<impl Disk>,
     index: &IdIndex,
     summary: &Summary,
     root: Root,
+    read: &AtomicUsize,
 ) -> io::Result<Vec<u64>> {
     let lacks =
         Vec::from_iter(index.slices.iter().map(|it| it.lacking.overlaps(&heights(summary))));
-    let (file, mut next) = (IndexFile::open(disk, summary.serial)?, Some(Posting::default()));
+    let (file, mut next) = (shared.open_index(summary.serial)?, Some(Posting::default()));
     let (mut rows, mut entries) = (Vec::new(), Vec::new());
     while let Some(from) = next {
         next = read_ids(&file, Cursor::new(root), from, &mut rows)?;
+        read.fetch_add(rows.len(), Ordering::Relaxed);
         for row in rows.drain(..).filter(is_id) {
             let height = Height(summary.first.0 + u64::from(row.position()));
             let entry = index.layout.entry(index.layout.key(row), height);

@@ -21,6 +21,7 @@ use crate::{
         catalog::{Catalog, Stage},
         files::{Draft, IndexFile, Serial, damaged},
         segment::{Origin, Salt},
+        shared::Shared,
     },
 };
 
@@ -34,21 +35,30 @@ pub(in crate::history) struct Child {
     last: Height,
     last_origin: Origin,
     tables: Tables,
+    /// The size of its index.
+    bytes: u64,
+}
+
+/// No skip index is larger than its children's indexes together, since it has at most their rows.
+pub(in crate::history) fn bytes_max(children: &[Child]) -> u64 {
+    children.iter().map(|child| child.bytes).sum()
 }
 
 /// What could be children of a skip index of this level, from a height on.
 fn candidates(catalog: &Catalog, level: u8, from: Height) -> Box<dyn Iterator<Item = Child> + '_> {
     if level > 1 {
-        return Box::new(catalog.skips.from(level - 1, from).map(|skip| Child {
+        return Box::new(catalog.skips.from(level - 1, from).map(|(skip, bytes)| Child {
             serial: skip.serial,
             first: skip.first(),
             last: skip.last(),
             last_origin: skip.last_origin,
             tables: skip.tables,
+            bytes: *bytes,
         }));
     }
     Box::new(catalog.segments_from(from).filter_map(|segment| {
-        let (Stage::Sealed { tables, .. }, summary) = (&segment.stage, &segment.summary) else {
+        let (Stage::Sealed { tables, index_bytes }, summary) = (&segment.stage, &segment.summary)
+        else {
             return None;
         };
         Some(Child {
@@ -57,6 +67,7 @@ fn candidates(catalog: &Catalog, level: u8, from: Height) -> Box<dyn Iterator<It
             last: summary.last,
             last_origin: summary.last_origin,
             tables: *tables,
+            bytes: *index_bytes,
         })
     }))
 }
@@ -97,6 +108,7 @@ pub(in crate::history) struct Merge<F> {
     /// They stay open, and so can be read to the end even if the history drops them.
     children: Vec<IndexFile<F>>,
     draft: Draft<F>,
+    bytes_max: u64,
     runs: TableMerge<Run>,
     postings: TableMerge<Posting>,
     ids: TableMerge<Posting>,
@@ -104,13 +116,12 @@ pub(in crate::history) struct Merge<F> {
 
 impl<F: File> Merge<F> {
     pub(in crate::history) fn new(
-        disk: &impl Disk<File = F>,
+        shared: &Shared<impl Disk<File = F>>,
         serial: Serial,
         level: u8,
         children: &[Child],
     ) -> Result<Self, Failure> {
-        let open =
-            |it: &Child| IndexFile::open(disk, it.serial).map_err(|error| (it.serial, error));
+        let open = |it: &Child| shared.open_index(it.serial).map_err(|error| (it.serial, error));
         let last = children.last().expect("a skip index has children");
         Ok(Self {
             serial,
@@ -121,8 +132,14 @@ impl<F: File> Merge<F> {
             postings: TableMerge::new(children.iter().map(|child| Some(child.tables.postings))),
             ids: TableMerge::new(children.iter().map(|child| child.tables.ids)),
             children: children.iter().map(open).collect::<Result<_, _>>()?,
-            draft: Draft::create(disk, serial).map_err(|error| (serial, error))?,
+            draft: Draft::create(&shared.disk, serial).map_err(|error| (serial, error))?,
+            bytes_max: bytes_max(children),
         })
+    }
+
+    /// The most that it has yet to write.
+    pub(in crate::history) fn bytes_left_max(&self) -> u64 {
+        self.bytes_max.saturating_sub(self.draft.written_bytes()).max(1)
     }
 
     /// Writes another slice, and says whether that was the last.

@@ -91,15 +91,15 @@ impl Skips {
         self.levels.iter().flatten().map(|(skip, bytes)| (&**skip, *bytes))
     }
 
-    /// Those of one level that do not end before this height, lowest first.
+    /// Those of one level that do not end before this height, lowest first, each with the size of its file.
     pub(in crate::history) fn from(
         &self,
         level: u8,
         height: Height,
-    ) -> impl Iterator<Item = &Arc<SkipIndex>> {
+    ) -> impl Iterator<Item = &(Arc<SkipIndex>, u64)> {
         self.levels.get(usize::from(level) - 1).into_iter().flat_map(move |level| {
             let first = level.partition_point(|(skip, _)| skip.last() < height);
-            level.range(first..).map(|one| &one.0)
+            level.range(first..)
         })
     }
 
@@ -111,7 +111,7 @@ impl Skips {
     /// Those that span this height, the widest first.
     pub(in crate::history) fn spanning(&self, height: Height) -> Vec<Arc<SkipIndex>> {
         let nearest = (1..=self.top()).rev().filter_map(|level| self.from(level, height).next());
-        nearest.filter(|skip| skip.first() <= height).cloned().collect()
+        nearest.map(|(skip, _)| skip).filter(|skip| skip.first() <= height).cloned().collect()
     }
 
     /// Adds one, unless it overlaps another of its level. Says whether it did.

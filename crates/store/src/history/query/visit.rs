@@ -65,7 +65,7 @@ impl IdBlocks {
 }
 
 struct Files<'a, D: Disk> {
-    disk: &'a D,
+    shared: &'a Shared<D>,
     blocks: Option<(Serial, D::File)>,
     index: Option<IndexFile<D::File>>,
     cost: usize,
@@ -76,7 +76,7 @@ impl<D: Disk> Files<'_, D> {
     fn blocks(&mut self, serial: Serial) -> io::Result<&D::File> {
         self.cost += READ_BYTES;
         let kept = self.blocks.take().filter(|kept| kept.0 == serial).map(|kept| Ok(kept.1));
-        let file = kept.unwrap_or_else(|| self.disk.open(&serial.blocks_file()))?;
+        let file = kept.unwrap_or_else(|| self.shared.open_blocks(serial))?;
         Ok(&self.blocks.insert((serial, file)).1)
     }
 
@@ -84,7 +84,7 @@ impl<D: Disk> Files<'_, D> {
     fn index(&mut self, serial: Serial) -> io::Result<&IndexFile<D::File>> {
         self.cost += READ_BYTES;
         let kept = self.index.take().filter(|kept| kept.serial == serial);
-        Ok(self.index.insert(kept.map_or_else(|| IndexFile::open(self.disk, serial), Ok)?))
+        Ok(self.index.insert(kept.map_or_else(|| self.shared.open_index(serial), Ok)?))
     }
 
     fn pages(&mut self, serial: Serial) -> impl FnMut(Page) -> io::Result<Vec<u8>> {
@@ -94,7 +94,7 @@ impl<D: Disk> Files<'_, D> {
 
 impl<'a, D: Disk> Visit<'a, D> {
     pub(in crate::history) fn new(shared: &'a Shared<D>) -> Self {
-        let files = Files { disk: &shared.disk, blocks: None, index: None, cost: 0 };
+        let files = Files { shared, blocks: None, index: None, cost: 0 };
         Self {
             shared,
             files,

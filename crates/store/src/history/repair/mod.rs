@@ -7,4 +7,5 @@ pub(super) mod reindex;
 pub(super) mod salvage;
 pub(super) mod scrub;
 pub(super) mod tails;
+mod unopened;
 pub(super) mod unproven;

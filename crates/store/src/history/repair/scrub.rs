@@ -77,6 +77,11 @@ impl Pages {
     }
 }
 
+/// A file with zeros in place of the pages that cannot be read.
+pub(super) fn readable_bytes(disk: &impl Disk, name: &str) -> io::Result<Vec<u8>> {
+    Ok(Pages::read(disk, name)?.bytes)
+}
+
 impl<D: Disk> History<D> {
     /// Rereads a slice of the blocks, if one is due, and deals with a file whose reads have failed.
     pub fn scrub(&mut self, now: Duration) -> io::Result<()> {
@@ -172,7 +177,7 @@ impl<D: Disk> History<D> {
             self.shared.damaged.lock().insert(serial);
             while self.repair()? {}
         }
-        self.is_planned = false;
+        self.merges.is_planned = false;
         self.scrub.retries.remove(&serial);
         self.shared.unreadable.lock().remove(&serial);
         Ok(())

@@ -89,7 +89,7 @@ impl<D: Disk> History<D> {
     fn drop_unproven_skips(&mut self, known: &Known<'_>) -> io::Result<()> {
         let catalog = self.shared.catalog.read();
         let skips = (1..=catalog.skips.top()).flat_map(|it| catalog.skips.from(it, Height(0)));
-        let mut stale = Vec::from_iter(skips.cloned());
+        let mut stale = Vec::from_iter(skips.map(|(skip, _)| skip.clone()));
         drop(catalog);
         stale.retain(|skip| {
             !known.proves(skip.last_origin, skip.last())
