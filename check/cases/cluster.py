@@ -27,6 +27,7 @@ from pathlib import Path
 KESTREL = THIS_BUILD = Path("target/release/kestrel").resolve()
 HERE = Path(__file__).parent
 PORT = int(os.environ.get("PORT", 11000))
+ALL_LOST = "--lost " + ",".join(map(str, range(32)))  # It does not excuse a voter whose disk or process is found.
 RULES = os.environ.get("RULES")  # Those of a new ledger, if they are not to be the newest.
 TRIAL_RULES = "9999"  # They refuse an amount of 1, and their table of ids is small enough to fill.
 TRIAL_ID_ROWS = 1024
@@ -48,7 +49,8 @@ class Cluster:
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
         init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
         founder = os.environ["KESTREL_0_2"] if RULES == "2" else KESTREL  # This release founds none under rules 2.
-        init += ["--no-total"] if founder == THIS_BUILD and "--total" not in init else []
+        knows_totals = founder in (THIS_BUILD, os.environ.get("KESTREL_0_4"))
+        init += ["--no-total"] if knows_totals and "--total" not in init else []
         init += [] if signed else ["--bearer-only"]
         init += ["--rules", RULES] if RULES and RULES not in ("2", TRIAL_RULES) else []
         subprocess.run(
@@ -273,8 +275,9 @@ class Cluster:
         return f"{line} {option} {end[1]}" if (end := re.search(r"ends at block (\d+)", said)) else line
 
     def ending(self, line):
-        """This `restore`, with `--ends-at` its source's last block. It is still refused if anything holds more."""
-        return self._naming_the_end(line, "--ends-at")
+        """This `restore`, with `--ends-at` its source's last block, and every voter that cannot be found named as lost.
+        It is still refused if anything holds more."""
+        return self._naming_the_end(f"{line} {ALL_LOST}", "--ends-at")
 
     def giving_up(self, line):
         """This `restore`, with all that came after its source given up."""

@@ -19,8 +19,8 @@ site.empty(0)
 shutil.rmtree("archive")
 (site.dir / "archive-locations").unlink()
 for option in "", f"--ends-at {heights[1]}":
-    if site.attempt(f"restore copy-1 --dir new --replicas 1 {option}")[0] == 0:
+    if site.attempt(f"restore copy-1 --dir new --replicas 1 --lost 0 {option}")[0] == 0:
         verdict("the restore gave up a payment that was archived")
 site.run(f"restore copy-1 --dir new --replicas 1 --give-up-after {heights[0]}")
-site.run(f"restore copy-2 --dir whole --replicas 1 --ends-at {heights[1]}")
+site.run(f"restore copy-2 --dir whole --replicas 1 --lost 0 --ends-at {heights[1]}")
 verdict()

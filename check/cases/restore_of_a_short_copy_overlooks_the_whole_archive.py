@@ -21,7 +21,7 @@ for seq in 1, 2:
 site.stop(0)
 site.empty(0)
 end = json.loads(site.run("audit copy --json"))["height"]
-code, said = site.attempt(f"restore copy --dir new --replicas 1 --ends-at {end}")
+code, said = site.attempt(f"restore copy --dir new --replicas 1 --lost 0,1,2 --ends-at {end}")
 if code:
     assert not IS_CONTROL and "holds later requests" in said
     site.run(f"restore copy --dir given-up --replicas 1 --give-up-after {end}")

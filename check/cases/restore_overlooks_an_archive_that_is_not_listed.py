@@ -25,14 +25,14 @@ desk.archive_once(archive)
 desk.stop(0)
 shutil.rmtree(desk.data(0))
 
-code, said = desk.attempt(restore := "restore before --dir new --replicas 1")
+code, said = desk.attempt(restore := "restore before --dir new --replicas 1 --lost 0")
 if code == 0:
     verdict("the restore gave up a payment that the archive holds")
 assert "name it with --archive" in said
 assert "holds later requests" in desk.run(f"{restore} --archive archive", exits=1)
 assert "may hold later requests" in desk.run(f"{restore} --archive elsewhere", exits=1)
-desk.run("restore after --dir whole --replicas 1 --archive archive")
-assert "--archive" in desk.restore("before")["gave_up"][0]
+desk.run("restore after --dir whole --replicas 1 --lost 0 --archive archive")
+assert "--archive" in desk.restore("before")["gave_up"][-1]
 
 until("the report", lambda: desk.status()["is_archived"] is False)
 desk.run("backup --out restored")

@@ -1,6 +1,6 @@
 # One rule of doubt for restored machines
 
-**Status:** current.
+**Status:** partly replaced by [a majority of witnesses](majority-of-witnesses.md).
 
 **Summary:** A replica counts in nothing while a peer's reading shows that it has lost time, and counts no peer that lacks such a reading until a witness or the wall clocks bear it out. Peers also keep the heartbeats and the vote that would expose it.
 

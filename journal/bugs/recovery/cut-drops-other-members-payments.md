@@ -22,7 +22,10 @@ The copies have the new timeline's first term, which no leader has. Under rules 
 
 ## Cost
 
-A new rule, and a new field of `RecoverRequest`. The kept requests move up by one height, so their receipts must be fetched again. A change of the voters among them lacks its leader's word on who is ready, and must be made again. A power cut while the best replica writes the copies can still lose the later ones.
+A new rule, and a new field of `RecoverRequest`. The kept requests move up by one height, so their receipts must be fetched again. A change of the voters among them lacks its leader's word on who is ready, and must be made again.
+
+This page once said that a power cut while the best replica writes the copies can lose the later ones. That was a wrong guess. The new timeline and all copies go into one write of the log, which is one frame
+with one checksum, so a start finds either the old blocks or every copy. `a_cut_by_key_puts_its_timeline_and_all_its_copies_into_one_write` keeps it so.
 
 ## Wrong guesses
 

@@ -2,6 +2,7 @@
 //! runs, checked with nothing but its public keys, and made into a new cluster.
 
 pub(crate) mod audit;
+pub(crate) mod coverage;
 pub(crate) mod holding;
 pub(crate) mod old_disks;
 pub(crate) mod restore;

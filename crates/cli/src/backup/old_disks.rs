@@ -8,28 +8,43 @@ use kestrel_server::Config;
 use kestrel_store::{
     Life, Log, LogContents, Owner, RealDisk,
     history::{SegmentFiles, StoredBlock},
+    snapshot,
 };
 use kestrel_types::{
     Batch, BlockId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId, Operation,
     Outcome, Request, Role, RulesVersion,
 };
 
+use super::coverage::Coverage;
 use crate::{
     layout::Layout,
     output::note,
     revocations::{added_by, revoked_by},
 };
 
-/// A block after `end` on this disk whose batches pass the test.
+/// A block after `end` on this disk whose batches pass the test. Fails if none does, and the disk lacks any.
 pub(super) fn later_on_disk(
     config: &Config,
     end: &Header,
     mut test: impl FnMut(&[Batch]) -> bool,
 ) -> Result<Option<Height>> {
-    match find_later(config, end, |stored| Ok(test(&decode(stored)?.executed.body.batches)))? {
-        None => later_in_log(config, end, |_, batches| test(batches)),
-        found => Ok(found),
+    let mut coverage = Coverage::default();
+    let mut read = |height, batches: &[Batch]| {
+        coverage.note_read(height);
+        test(batches)
+    };
+    let in_history =
+        |it: &StoredBlock| Ok(read(it.header.height, &decode(it)?.executed.body.batches));
+    let found = match find_later(config, end, in_history)? {
+        None => later_in_log(config, end, |id, batches| read(id.height, batches))?,
+        found => found,
+    };
+    if found.is_none() {
+        let snapshots = snapshot::heights(&RealDisk::new(&config.data_dir)?)?;
+        snapshots.into_iter().for_each(|height| coverage.note_reached(height));
+        coverage.require_all_after(end.height)?;
     }
+    Ok(found)
 }
 
 /// A block after `end` in this replica's log that passes the test.

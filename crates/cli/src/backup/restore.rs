@@ -63,6 +63,10 @@ pub(crate) struct Args {
     /// refuses if an old disk, an archive or a voter holds later requests, or may.
     #[arg(long, value_name = "HEIGHT")]
     give_up_after: Option<Height>,
+    /// The old voters whose disks are lost, such as `0,3`. Without this, the command refuses if it finds neither a
+    /// voter's disk beside the profile nor its answer.
+    #[arg(long, value_name = "REPLICAS", value_delimiter = ',')]
+    lost: Vec<u8>,
     /// A copy of the old cluster's archive, to compare with the source. Repeat it for each that `archive-locations`
     /// beside the profile does not list.
     #[arg(long, value_name = "LOCATION")]
@@ -324,7 +328,8 @@ fn survey(args: &Args, Source { kind, backup, is_given_up, .. }: &Source) -> Res
         Kind::Archive => (&args.backups[..], None),
         Kind::Disk(config) => (&[][..], Some(&**config)),
     };
-    let mut survey = Survey::make(end, &args.old, disk, copies, &args.archive)?;
+    let lost = Vec::from_iter(args.lost.iter().copied().map(ReplicaId));
+    let mut survey = Survey::make(end, &args.old, disk, copies, &args.archive, &lost)?;
     if *is_given_up {
         survey.find(
             "a recovery has given up that block, so the source lacks all that has settled since"

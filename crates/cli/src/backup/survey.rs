@@ -1,6 +1,7 @@
 //! The search for requests that a restore would give up: on the old disks, in the archives, and at the running replicas.
 //!
-//! A place that is there and cannot be read counts as one that holds more. A cluster that is gone cannot be asked.
+//! A place that is there and cannot be read counts as one that holds more, and so does a voter of which nothing
+//! is found, unless the operator says that its disk is lost.
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -13,7 +14,10 @@ use kestrel_store::history::StoredBlock;
 use kestrel_types::{Batch, ClusterKeys, Header, Height, MemberId, ReplicaId, codec};
 use tokio::time::timeout;
 
-use super::old_disks::{decode, disks, holds_requests, is_later, later_on_disk, matters};
+use super::{
+    coverage::Coverage,
+    old_disks::{decode, disks, holds_requests, is_later, later_on_disk, matters},
+};
 use crate::{
     archive::{self, register},
     block_on,
@@ -29,8 +33,6 @@ pub(super) struct Survey {
     pub(super) end: Header,
     /// The places that were read, and hold nothing later.
     pub(super) compared: Vec<String>,
-    /// The voters of which neither a disk nor an answer was found.
-    unseen: Vec<ReplicaId>,
     findings: Vec<String>,
     knows_an_archive: bool,
     has_seen_mark: bool,
@@ -54,13 +56,14 @@ impl Later {
 
 impl Survey {
     /// The source may be a `disk`, whose log is searched too, or `copies` of an archive. The operator has named
-    /// `archives` beyond the listed ones.
+    /// `archives` beyond the listed ones, and the voters whose disks are `lost`.
     pub(super) fn make(
         end: Header,
         old: &Connection,
         disk: Option<&Config>,
         copies: &[PathBuf],
         archives: &[String],
+        lost: &[ReplicaId],
     ) -> Result<Self> {
         let (layout, profile) = (old.layout(), old.cluster.load()?);
         let copies = Vec::from_iter(copies.iter().map(|it| it.to_string_lossy().into_owned()));
@@ -69,7 +72,6 @@ impl Survey {
         let mut survey = Self {
             end,
             compared: Vec::new(),
-            unseen: Vec::new(),
             findings: Vec::new(),
             knows_an_archive,
             has_seen_mark: false,
@@ -107,7 +109,16 @@ impl Survey {
                 survey.note(data.display().to_string(), Err(error.into()));
             }
         }
-        survey.unseen = voters.iter().filter(|id| !seen.contains(id)).collect();
+        let unseen =
+            Vec::from_iter(voters.iter().filter(|id| !seen.contains(id) && !lost.contains(id)));
+        if !unseen.is_empty() {
+            let ids = Vec::from_iter(unseen.iter().map(ReplicaId::to_string)).join(",");
+            survey.find(format!(
+                "nothing was found of the old {}, and a disk on another machine may hold later requests. Copy each \
+                 such `data_dir` to replica-N/data beside the profile. If the disks are lost, say so with --lost {ids}",
+                name_replicas(&unseen)
+            ));
+        }
         Ok(survey)
     }
 
@@ -143,13 +154,6 @@ impl Survey {
         if !self.compared.is_empty() {
             text += &format!("\n\nNo later request is in {}.", self.compared.join(", or in "));
         }
-        if !self.unseen.is_empty() {
-            text += &format!(
-                "\n\nNothing was found of the old {}. A disk that is left on another machine may hold more \
-                 than block {height}.",
-                name_replicas(&self.unseen)
-            );
-        }
         if !findings.is_empty() {
             text += &format!(
                 "\n\nOpening the new cluster GIVES UP all that came after block {height}:"
@@ -169,6 +173,7 @@ fn search_disk(config: &Config, end: &Header) -> Result<Later> {
 fn search_archive(name: &str, keys: ClusterKeys, end: &Header) -> Result<Later> {
     // A block of a newer timeline is later at any height.
     let rank = |it: &Header| (it.term.timeline(), it.height);
+    let mut coverage = Coverage::default();
     for stored in
         Reader::open(archive::open(&[name.into()], keys.cluster)?, keys)?.blocks_from_end()
     {
@@ -178,7 +183,9 @@ fn search_archive(name: &str, keys: ClusterKeys, end: &Header) -> Result<Later> 
         } else if holds_requests(&stored)? {
             return Ok(Later { height: Some(stored.header.height), has_mark: true });
         }
+        coverage.note_read(stored.header.height);
     }
+    coverage.require_all_after(end.height)?;
     Ok(Later::default())
 }
 
@@ -219,10 +226,10 @@ async fn search_replica(
     let key = keys.iter().find(|it| it.exists()).unwrap_or(&keys[0]);
     let searched =
         async { search_history(&old.connect(key)?.0.pinned(id), end, reached).await }.await;
-    Some(match (searched, reached) {
-        (Err(_), Some(reached)) if reached <= end.height => Ok(Later::default()),
-        (searched, _) => searched.context("it answers, but cannot be compared"),
-    })
+    // Its final height proves nothing: the log of a replica that cannot serve may go beyond that.
+    Some(
+        searched.context("it answers, but cannot be compared. Stop it, and have its disk compared"),
+    )
 }
 
 /// Reads the blocks after `end` from a replica, which says that it has `reached` a height.

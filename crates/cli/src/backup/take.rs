@@ -12,7 +12,7 @@ use kestrel_store::{
     history::StoredBlock,
     snapshot::{self, Draft, Summary},
 };
-use kestrel_types::{Height, MemberId, ReplicaSet, RulesSet, RulesVersion, codec};
+use kestrel_types::{Finality, Height, MemberId, ReplicaSet, RulesSet, RulesVersion, codec};
 use serde_json::json;
 
 use super::name_missing;
@@ -56,18 +56,14 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
     let (client, disk) = (&session.client, RealDisk::new(&args.out)?);
     let newest = session.wait("a snapshot", copy_newest_snapshot(client, &disk)).await?;
-    let (_, end) = client.header(None).await?;
-    let end = end.context("the cluster has certified no block yet")?;
-    end.header.require_rules(RulesSet::KNOWN)?;
-    let keys = client.keys_through(end.certificate.claim.epoch).await?;
-    kestrel_api::handover::save(&args.out.join(Backup::HANDOVERS_FILE), keys.handovers())?;
-
     // Every backup reaches back to its own snapshot, so that it can be restored alone.
     let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };
     let from = held.min(newest).next();
     let replicas = args.accept_missing.then(|| client.profile().all_replicas().ids());
-    let Copied { first, holes, is_whole } =
-        copy_blocks(client, &disk, from, end.header.height, replicas).await?;
+    let (Copied { first, holes, is_whole }, end) =
+        copy_blocks(client, &disk, from, replicas).await?;
+    let keys = client.keys_through(end.certificate.claim.epoch).await?;
+    kestrel_api::handover::save(&args.out.join(Backup::HANDOVERS_FILE), keys.handovers())?;
     ensure!(
         is_whole || holes.last().map_or(first.previous(), |it| *it.missing.end()) <= newest,
         "blocks that follow the newest snapshot are missing too: try again"
@@ -164,15 +160,23 @@ struct Copied {
     is_whole: bool,
 }
 
-/// Copies as many of these blocks as the cluster keeps. Given the `replicas`, it goes on
-/// without those that none of them sends.
+/// The newest header that has a certificate.
+async fn newest_certified(client: &Client) -> Result<Finality> {
+    let end = client.header(None).await?.1.context("the cluster has certified no block yet")?;
+    end.header.require_rules(RulesSet::KNOWN)?;
+    Ok(end)
+}
+
+/// Copies as many blocks as the cluster keeps, from this one on, and says where they end. Given the `replicas`, it
+/// goes on without those that none of them sends.
 async fn copy_blocks(
     client: &Client,
     disk: &RealDisk,
     from: Height,
-    through: Height,
     replicas: Option<ReplicaSet>,
-) -> Result<Copied> {
+) -> Result<(Copied, Finality)> {
+    let mut end = newest_certified(client).await?;
+    let (first_end, mut through) = (end.header.height, end.header.height);
     // The blocks since the last certificate are not written yet, since a hole may follow them.
     let (mut writer, mut next, mut unproven) = (BlockWriter::create(disk)?, from, Vec::new());
     let mut copied = Copied { first: from, holes: Vec::new(), is_whole: true };
@@ -208,6 +212,12 @@ async fn copy_blocks(
             } else {
                 (writer, copied.first) = (BlockWriter::create(disk)?, start);
                 copied.holes.clear();
+                // The backup must hold the block that raised the floor, or it would seem to lack retained history.
+                if start <= first_end.next() {
+                    end = newest_certified(client).await?;
+                    through = end.header.height;
+                    bar.set_length(through.next().above(from));
+                }
             }
             unproven.clear();
             copied.is_whole &= !may_skip;
@@ -219,7 +229,7 @@ async fn copy_blocks(
     }
     writer.append(&unproven)?;
     writer.finish(disk, &copied.holes)?;
-    Ok(copied)
+    Ok((copied, end))
 }
 
 /// How many of these blocks lie at or below a certificate.

@@ -4,12 +4,12 @@ use std::thread;
 
 use anyhow::Result;
 use kestrel_archive::Reader;
-use kestrel_types::{BlockId, Height, Timeline};
+use kestrel_types::{BlockId, Timeline};
 
 use super::{Args, Replicas, kept_for_sure, plan::Disk};
 use crate::{
     archive::{self, register},
-    backup::old_disks::holds_requests,
+    backup::{coverage::Coverage, old_disks::holds_requests},
     layout::Layout,
 };
 
@@ -32,8 +32,8 @@ impl Replicas {
         }
         let paragraph = |name: &String| match self.last_lost(name, disks, onward) {
             Ok(None) => String::new(),
-            Ok(Some(height)) => format!(
-                "\n\nThe archive in {name} holds requests up to height {height}: that is MORE THAN THIS \
+            Ok(Some(what)) => format!(
+                "\n\nThe archive in {name} holds {what}: that is MORE THAN THIS \
                  RECOVERY would keep. To keep them, make a new cluster of it with `kestrel restore`: see \
                  docs/backup.md. To give them up instead, add --without-archive {name}"
             ),
@@ -56,8 +56,8 @@ impl Replicas {
         Ok(self.read_state(furthest.replica, &[]).await?.is_archived())
     }
 
-    /// The archive's last block with requests that `onward` would be the first to give up.
-    fn last_lost(&self, name: &str, disks: &[Disk], onward: &Timeline) -> Result<Option<Height>> {
+    /// Names the archive's requests that `onward` would be the first to give up, or the state that may hold some.
+    fn last_lost(&self, name: &str, disks: &[Disk], onward: &Timeline) -> Result<Option<String>> {
         let keys = self.profile.keys();
         let reader = Reader::open(archive::open(&[name.into()], keys.cluster)?, keys)?;
         // A timeline in which nothing is final may be that of an interrupted run of this recovery.
@@ -67,16 +67,27 @@ impl Replicas {
         let was_given_up =
             |id: BlockId| earlier.clone().any(|it| it.first_term > id.term && !it.admits(id));
         let end = onward.branch_points.last().map_or(kept_for_sure(disks), |it| it.height);
+        let mut coverage = Coverage::default();
         for stored in reader.blocks_from_end() {
             let stored = stored?;
             let id = stored.header.id();
             let is_kept = onward.admits(id) && id.height <= end;
             if is_kept && id.height <= kept_for_sure(disks) {
                 break;
-            } else if !is_kept && !was_given_up(id) && holds_requests(&stored)? {
-                return Ok(Some(id.height));
+            } else if !is_kept && !was_given_up(id) {
+                if holds_requests(&stored)? {
+                    return Ok(Some(format!("requests up to height {}", id.height)));
+                }
+                coverage.note_read(id.height);
             }
         }
-        Ok(None)
+        let unread = coverage.unread_after(end);
+        Ok(unread.map(|it| {
+            format!(
+                "the state after blocks {} to {}, with any requests of theirs",
+                it.start(),
+                it.end()
+            )
+        }))
     }
 }

@@ -5,10 +5,11 @@
 //!
 //! - A peer's reading shows lost time. The replica then counts in nothing, until a majority's clocks agree with its own.
 //! - It meets a peer that is no witness, such as one that has rebooted. That peer may have first read the clock after
-//!   a restore, so the two count for nothing at each other. This ends once enough witnesses to make a majority with
-//!   this replica have answered a later heartbeat. Fewer prove nothing, since they may have been restored with it.
-//!   Wall clocks can also show that no time is missing from such readings: a majority's, or those of all in touch.
-//!   This machine's own must agree too, since its correction may be the only sign of a restore.
+//!   a restore, so the two count for nothing at each other. This ends once enough peers to make a majority with this
+//!   replica have *borne out* its clock since. Fewer prove nothing, since they may have been restored with it.
+//!
+//! A witness bears it out by its reading. Any other peer does by its wall clock, if this machine's own agrees too, since
+//! its correction may be the only sign of a restore. After a second, the wall clocks of all such peers in touch are enough.
 //!
 //! An observer and the voters read each other's clocks too, so that they are witnesses when it is promoted.
 //!
@@ -115,7 +116,7 @@ struct Peer {
     raw_ms: Option<u64>,
     /// The latest heartbeat of this process that it has repeated.
     answered: Option<Duration>,
-    /// The latest that it has repeated as a witness, with a reading that showed no lost time.
+    /// The latest that it has repeated while it bore out this machine's clock.
     borne_out: Option<Duration>,
     /// Whether it is trusted and not in doubt.
     is_sound: bool,
@@ -241,9 +242,7 @@ impl Doubt {
                     self.next_date.get_or_insert((clock.monotonic, own_boot_date));
                 }
                 self.witnesses.credits[from.index()] = Credit::Witness(reading.series);
-                let peer = &mut self.peers[from.index()];
-                peer.borne_out = peer.borne_out.max(answered);
-                self.consult_witnesses();
+                self.on_borne_out(from, answered);
             }
             None => {
                 let first = Unproven { since: clock.monotonic, series: own.series, is_dated };
@@ -251,20 +250,19 @@ impl Doubt {
                 if heartbeat.is_some() {
                     unproven.is_dated = is_dated;
                 }
-                let dated = self.strangers(clock.monotonic).filter(|it| it.is_dated).count();
-                if dated + 1 >= self.voters.quorum() {
-                    self.promote(|it| it.is_dated);
+                if is_dated {
+                    self.on_borne_out(from, answered);
                 }
             }
         }
     }
 
     /// Believes all that it saw before the latest heartbeat that a majority has borne out.
-    fn consult_witnesses(&mut self) {
+    fn on_borne_out(&mut self, by: ReplicaId, answered: Option<Duration>) {
+        let peer = &mut self.peers[by.index()];
+        peer.borne_out = peer.borne_out.max(answered);
         let mut answers = [None; REPLICA_IDS];
-        for id in self.voters.iter().filter(|id| self.credit(*id).series().is_some()) {
-            answers[id.index()] = self.peers[id.index()].borne_out;
-        }
+        self.voters.iter().for_each(|id| answers[id.index()] = self.peers[id.index()].borne_out);
         answers.sort_unstable_by(|one, other| other.cmp(one));
         let Some(through) = answers[self.voters.quorum().saturating_sub(2)] else { return };
         self.first_met_at = None;

@@ -68,6 +68,8 @@ pub(super) struct Machine {
     pub(super) history: Vec<FinalBlock>,
     pub(super) halt: Option<Halt>,
     fetches_hang: bool,
+    /// What it has last saved beside its boot marker.
+    pub(super) saved_clocks: Option<Box<(Clocks, Witnesses)>>,
     /// What a thief does to each block before executing it.
     pub(super) alter: Option<Box<Alteration>>,
 }
@@ -106,6 +108,7 @@ impl Machine {
             history,
             halt,
             fetches_hang: false,
+            saved_clocks: None,
             alter,
         }
     }
@@ -115,10 +118,17 @@ impl Machine {
         self.restart_as_one_of(3, clock);
     }
 
+    /// It loses its readings of the clocks.
     pub(super) fn restart_as_one_of(&mut self, replicas: usize, clock: Clock) {
+        self.saved_clocks = None;
+        self.restart_with_its_clocks(replicas, clock);
+    }
+
+    pub(super) fn restart_with_its_clocks(&mut self, replicas: usize, clock: Clock) {
         let Status { id, incarnation, final_header, .. } = self.replica.status(clock);
         let certificate = self.history.last().and_then(|block| block.certificate.clone());
-        let mut disk = Recovered { final_header, certificate, ..disk(Current) };
+        let (clocks, witnesses) = self.saved_clocks.take().map(|it| *it).unzip();
+        let mut disk = Recovered { final_header, certificate, clocks, witnesses, ..disk(Current) };
         for record in &self.synced {
             match record {
                 Record::HardState(it) => disk.hard_state = *it,
@@ -165,6 +175,7 @@ impl Machine {
                 Command::Snapshot(SnapshotJob::Fetch(..)) if !self.fetches_hang => {
                     self.replica.handle(clock, Event::SnapshotFetched(None));
                 }
+                Command::Log(LogJob::SaveClocks(it)) => self.saved_clocks = Some(it),
                 Command::Halt(reason) => self.halt = Some(reason),
                 _ => {}
             }
@@ -415,6 +426,32 @@ fn a_cut_replaces_the_end_of_every_log_and_keeps_all_before_it() {
             assert!(machine.headers[5].term.timeline() > Term(0), "{second:?}");
         }
     }
+}
+
+/// A write of the log is one frame with one checksum, so a power cut leaves either the old blocks or all their copies.
+#[test]
+fn a_cut_by_key_puts_its_timeline_and_all_its_copies_into_one_write() {
+    let block = |height| Block { id: super::block(3, height), bytes: Default::default() };
+    let hard_state = HardState { term: Term(3), voted_for: None };
+    let best = Recovered { hard_state, blocks: (1..=6).map(block).collect(), ..disk(Unknown) };
+    let mut cluster = Cluster::new([best, disk(Stale), disk(Stale)]);
+    cluster.run(SECOND);
+    let order = RecoveryOrder {
+        timeline: Timeline::default().branch(super::block(3, 2), Term(3), 0).unwrap(),
+        incarnations: [1, 2, 3].map(Incarnation).into(),
+        cut_through: Some(super::block(3, 6)),
+        cut_only: Some(Default::default()),
+        ..Default::default()
+    };
+    cluster.machines[0].sync_time = 10 * SECOND;
+    cluster.tell(0, Event::Recover(Box::new(order)));
+    cluster.run(SECOND / 10);
+    let count = |records: &[Record]| {
+        let blocks = records.iter().filter(|it| matches!(it, Record::Block(_))).count();
+        (records.iter().any(|it| matches!(it, Record::Timeline(_))), blocks)
+    };
+    let writes = cluster.machines[0].unsynced.iter().map(|(_, _, records)| count(records));
+    assert_eq!(Vec::from_iter(writes.filter(|it| *it != (false, 0))), [(true, 5)]);
 }
 
 #[test]

@@ -366,10 +366,26 @@ fn a_rebooted_peer_whose_wall_clock_hides_the_loss_speaks_for_no_other() {
     assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
 }
 
+/// They went wrong while a majority still bore those peers out, so the peers have no doubt of themselves.
 #[test]
 #[should_panic(expected = "a final block is lost")]
 fn a_restored_machine_makes_no_majority_with_rebooted_peers_whose_wall_clocks_have_all_lost_as_much()
  {
+    let misled = || {
+        let (mut cluster, ids) = with_rebooted_peers(Some(Duration::ZERO));
+        ids[4..].iter().for_each(|id| cluster.wall_leads[*id] -= 3 * SECOND);
+        cluster.run(&[&ids[..3], &ids[4..]].concat(), SECOND);
+        (cluster, ids)
+    };
+    let (mut cluster, ids) = misled();
+    finalize_without_the_last_three(&mut cluster, &ids);
+    cluster.restore_from(misled().0, ids[3]);
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
+}
+
+#[test]
+fn rebooted_peers_whose_wall_clocks_go_back_with_no_majority_in_touch_count_no_restored_machine() {
     let (mut cluster, ids) = restored_to_after_the_reboots();
     ids[4..].iter().for_each(|id| cluster.wall_leads[*id] -= 3 * SECOND);
     cluster.run(&ids[3..], 10 * SECOND);
@@ -419,13 +435,17 @@ fn a_sound_replica_among_rebooted_peers_with_wrong_clocks_waits_for_a_witness_a_
         match remedy {
             0 => cluster.run(&ids[2..], SECOND),
             1 => cluster.wall_leads[ids[4]] -= 60 * SECOND,
+            // The peer with the wrong clock has only two witnesses, so it is in doubt too.
             _ => {
-                cluster.tell(ids[3], Event::Vouch);
-                cluster.run(&ids[3..], STEP);
-                assert_eq!(cluster.evidence(ids[3]), Some(Restored::Vouched));
-                let clock = cluster.clock(ids[3]);
-                cluster.machines[ids[3]].halt = None;
-                cluster.machines[ids[3]].restart_as_one_of(7, clock);
+                for &id in &ids[3..5] {
+                    assert!(cluster.status(id).is_in_doubt);
+                    cluster.tell(id, Event::Vouch);
+                    cluster.run(&ids[3..], STEP);
+                    assert_eq!(cluster.evidence(id), Some(Restored::Vouched));
+                    let clock = cluster.clock(id);
+                    cluster.machines[id].halt = None;
+                    cluster.machines[id].restart_with_its_clocks(7, clock);
+                }
             }
         }
         cluster.run(&ids[3..], 5 * SECOND);

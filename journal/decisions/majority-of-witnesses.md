@@ -1,0 +1,47 @@
+# A majority of witnesses
+
+**Status:** current.
+
+**Summary:** A replica believes a rebooted peer's reading of its clock, and takes a new boot date, only once a majority has borne that clock out. The boot date allows for drift, but not for time spent in doubt.
+
+## The problem
+
+[The rule of doubt](doubt.md) let one witness bear out every rebooted peer. Three machines may be restored, so that witness may be one of them, and [two lost a payment](../bugs/recovery/two-restored-machines.md).
+The same rule compared boot dates within a fixed half second, so [a sound clock's drift stalled a bare majority](../bugs/recovery/drift-passes-for-lost-time.md).
+
+## The rule, whole
+
+A payment is lost only if a restored machine and one that was not restored count each other. So it is enough that a restored machine counts no peer outside the restored ones. It counts a peer that:
+
+1. has a reading of its clock from before, which shows no lost time; or
+2. has a new reading, and enough peers of the first kind to make a majority with it have since answered; or
+3. has a new reading that shows no lost time by that peer's wall clock and by its own, and so have a majority or, after a second, all rebooted peers in touch.
+
+Any reading that shows lost time stops all counting, until a majority contradicts it. The second case is sound because at most a minority is restored, so one of those witnesses was not.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Believe no witness that is in doubt itself | Not built. Two machines that resume together are not in doubt when they first meet. |
+| Demand a majority only for the promotion | Not built. A restored pair would still move the saved boot date, after which the third case passes. |
+| Count witnesses and dated peers together towards the majority | Not built. Two restored witnesses and one wrong wall clock would outvote rebooted peers with right clocks. It would save one second in a bare majority. |
+| **A majority for both the promotion and the boot date** | Chosen. It adds no case. |
+| Refuse an acquittal if the accuser's wall clock bears out its accusation | Not built. Both clocks of a machine come from one counter, so a real jump moves both, and one such machine would restart the other six. |
+| Allow for drift from the age of the boot date | Built first, on paper. A machine that has lost 5 s would then pass after waiting in doubt for 2.5 hours. |
+| **The same, leaving out time in doubt** | Chosen. The age is saved in a third frame of the clocks' file, which 0.4.0 does not read. |
+| After a vouch, take every unmet peer for a witness until a majority is met | A replica that reaches one peer would stay credulous for good. So that also ends a second after the first witness. |
+
+`crates/replica/src/memory/doubt/tests.rs` runs the real rule against every sequence of peers that are down, sound, restored alike or rebooted, for three, five and seven voters.
+
+## What it costs
+
+- With three replicas down, one rebooted peer and one wrong wall clock now stall the rest. Before, all three peers had to have rebooted. Three restored machines and a rebooted one with a right clock look just the same, so no safe rule avoids this.
+- With right clocks, such a bare majority counts the rebooted peer after one second, where it took one round trip.
+- Otherwise a rebooted peer counts after the round trip to the third nearest witness, and not to the nearest.
+- A machine that was apart from every majority can hide a restore of 1.8 s for each hour of that. Peers' readings already conceded more.
+
+## What is left
+
+Three restored machines, and a fourth that was paused with its clocks for at least as long, outvote the peers that accuse them. Four sound machines beside peers whose clocks have jumped ahead hear just the same.
+A peer that has kept running still exposes them by a forgotten heartbeat or vote.
