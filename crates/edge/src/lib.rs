@@ -8,6 +8,7 @@ pub mod api;
 pub mod approvers;
 mod bare_ids;
 mod currencies;
+mod decoding;
 pub mod gateway;
 mod grpc;
 mod http;

@@ -9,6 +9,7 @@ pub mod budget;
 pub mod capped;
 pub mod clock;
 mod config_error;
+pub mod containment;
 pub mod gate;
 pub mod identity;
 pub mod lanes;

@@ -5,11 +5,11 @@ use std::{
     env, io,
     os::unix::process::CommandExt,
     panic, process,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
     thread,
 };
 
-use kestrel_net::ConfigError;
+use kestrel_net::{ConfigError, containment};
 use kestrel_node::Fatal;
 
 /// Set once the operator has asked the process to stop, which a restart must not undo.
@@ -77,11 +77,46 @@ fn restart() {
     }
 }
 
-/// A replica that had lost one thread would still send heartbeats, and so look well to its peers.
+/// A replica that had lost one thread would still send heartbeats, and so look well to its peers. Only a
+/// panic that is [contained](containment) leaves it running.
 pub(crate) fn exit_on_panic() {
+    static CONTAINED: AtomicU64 = AtomicU64::new(0);
     panic::set_hook(Box::new(|panic| {
+        if containment::is_contained() {
+            // A caller may be able to repeat it at will, so it is logged ever more seldom.
+            let count = CONTAINED.fetch_add(1, Ordering::Relaxed) + 1;
+            if count.is_power_of_two() {
+                tracing::error!(
+                    count,
+                    "a bug in Kestrel has ended a call or its connection: {panic}"
+                );
+            }
+            return;
+        }
         let (thread, backtrace) = (thread::current(), Backtrace::force_capture());
         let name = thread.name().unwrap_or("?");
         Failure::Bug(format!("Thread `{name}` {panic}\n{backtrace}")).exit()
     }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A hook is the whole process's, so the test runs itself in another.
+    #[test]
+    fn only_a_contained_panic_leaves_the_process_running() {
+        const CHILD: &str = "KESTREL_TEST_PANICS";
+        if env::var_os(CHILD).is_some() {
+            exit_on_panic();
+            assert!(containment::contain(|| panic!("one connection's")).is_none());
+            println!("it has survived");
+            panic!("the ledger's");
+        }
+        let mut child = process::Command::new(env::current_exe().unwrap());
+        child.args(["only_a_contained_panic", "--nocapture"]).env(CHILD, "1");
+        let output = child.output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("it has survived"));
+        assert_eq!(output.status.code(), Some(70));
+    }
 }

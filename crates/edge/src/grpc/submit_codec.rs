@@ -8,6 +8,8 @@ use prost::{
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 
+use crate::decoding::decoded;
+
 /// The number of `SubmitRequest.batches`.
 const BATCHES_FIELD: u32 = 1;
 /// A message may have one request, linked transfer or approver's signature for each so many of its bytes.
@@ -29,9 +31,11 @@ const SIGNATURES_FIELD: u32 = 2;
 
 /// Decodes a message of the `Submit` stream.
 pub(crate) fn decode_submit(message: &[u8]) -> Result<pb::SubmitRequest, Problem> {
-    check_message(message)?;
     let invalid = |error: prost::DecodeError| Problem::new(ProblemCode::Invalid, error.to_string());
-    pb::SubmitRequest::decode(message).map_err(invalid)
+    decoded(|| {
+        check_message(message)?;
+        pb::SubmitRequest::decode(message).map_err(invalid)
+    })
 }
 
 fn check_message(message: &[u8]) -> Result<(), Problem> {
@@ -45,7 +49,7 @@ fn check_message(message: &[u8]) -> Result<(), Problem> {
 
 /// Fails for an encoded `SubmitBatchRequest` that would take far more memory than any real one of its size.
 pub(super) fn check_batch(message: &[u8]) -> Result<(), Problem> {
-    check_parts(message, || count_parts(message, IN_CALL))
+    decoded(|| check_parts(message, || count_parts(message, IN_CALL)))
 }
 
 fn check_parts(message: &[u8], count: impl FnOnce() -> usize) -> Result<(), Problem> {

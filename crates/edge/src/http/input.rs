@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::Rejection;
-use crate::service::BATCH_BYTES_MAX;
+use crate::{decoding::decoded, service::BATCH_BYTES_MAX};
 
 const UPLOAD_MAX: Duration = Duration::from_secs(30);
 
@@ -80,7 +80,7 @@ pub(super) async fn body<M: Name + Default>(request: Request) -> Result<M, Rejec
             field.name()
         )));
     }
-    json::decode_text(&bytes).map_err(malformed)
+    decoded(|| Ok(json::decode_text(&bytes)))?.map_err(malformed)
 }
 
 /// A parameter of a GET.
@@ -143,5 +143,5 @@ pub(super) async fn parameters<M: Name + Default>(mut request: Request) -> Resul
         }
         object[field.name()] = json::parameter(&field, text.into_owned());
     }
-    json::decode(&message).map_err(malformed)
+    decoded(|| Ok(json::decode(&message)))?.map_err(malformed)
 }

@@ -1,7 +1,7 @@
 //! How much of the caller's window a hot stream draws from `h2` at a time.
 //!
-//! Each draw costs as much as several messages. But the caller takes unused credit for open window, so that must be far
-//! less than the part of a window at which any caller returns the rest.
+//! Each draw costs as much as several messages. But the caller takes unused credit for open window, and need not return
+//! any while it sees some open. So a draw is a small part of the window, and an idle stream keeps none once `h2` runs short.
 
 use bytes::Buf;
 
@@ -12,6 +12,8 @@ const INITIAL_WINDOW_BYTES: usize = 65_535;
 const WINDOW_PER_CREDIT: usize = 16;
 const CREDIT_BYTES_MIN: usize = 4 << 10;
 pub(super) const CREDIT_BYTES_MAX: usize = 64 << 10;
+/// `h2` sets a byte aside for each stream that waits for room, so it may be stuck before the window is all spent.
+const SHORT_BYTES: usize = 2 << 10;
 const SETTING_BYTES: usize = 6;
 const INITIAL_WINDOW_SIZE: u16 = 4;
 
@@ -20,11 +22,14 @@ pub(super) struct CallersWindows {
     stream_bytes: usize,
     /// Nothing announces the connection's window, but it is no smaller than its last update.
     connection_bytes: usize,
+    /// What `h2` has left of the connection's window.
+    h2_bytes: usize,
 }
 
 impl Default for CallersWindows {
     fn default() -> Self {
-        Self { stream_bytes: INITIAL_WINDOW_BYTES, connection_bytes: INITIAL_WINDOW_BYTES }
+        let bytes = INITIAL_WINDOW_BYTES;
+        Self { stream_bytes: bytes, connection_bytes: bytes, h2_bytes: bytes }
     }
 }
 
@@ -50,9 +55,25 @@ impl CallersWindows {
             }
             frame::WINDOW_UPDATE if Self::is_told_by(head) => {
                 self.connection_bytes = (payload.try_get_u32().unwrap_or(0) << 1 >> 1) as usize;
+                self.add(self.connection_bytes);
             }
             _ => {}
         }
+    }
+
+    /// `h2` has been given more of the connection's window.
+    pub(super) fn add(&mut self, bytes: usize) {
+        self.h2_bytes += bytes;
+    }
+
+    /// `h2` has written a DATA frame.
+    pub(super) fn spend(&mut self, bytes: usize) {
+        self.h2_bytes = self.h2_bytes.saturating_sub(bytes);
+    }
+
+    /// Whether `h2` may have to wait for the connection's window, even after this `refund`.
+    pub(super) fn is_h2_short(&self, refund: usize) -> bool {
+        self.h2_bytes + refund < SHORT_BYTES
     }
 
     /// The least that a stream draws.

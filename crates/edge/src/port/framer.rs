@@ -7,7 +7,8 @@
 //!   reads. Any frame that is not plainly sound goes to `h2`, which names the error.
 //! - **Output.** All streams share the connection's send window, so only `h2` may spend it. A hot stream therefore
 //!   draws *credit* from `h2` for several messages at once, by sending filler through it. The framer drops the
-//!   filler, and sends as many real bytes in its place. It refunds unused credit with a window update for `h2`.
+//!   filler, and sends as many real bytes in its place. It refunds unused credit with a window update for `h2`,
+//!   when the stream ends or `h2` runs short.
 
 use std::{
     collections::BTreeMap,
@@ -309,9 +310,14 @@ impl<B: Buf> Framer<B> {
 
     /// Gives `h2` the window that it is owed, unless it is in the middle of a frame.
     pub(super) fn pay_refunds(&mut self) -> io::Result<()> {
+        if self.callers_windows.is_h2_short(self.refund) {
+            let idle = self.hot.iter_mut().filter(|hot| hot.unsent.is_none());
+            self.refund += idle.map(Hot::give_up_credit).sum::<usize>();
+        }
         let streams = self.hot.iter_mut().map(|hot| (hot.id, &mut hot.refund));
         for (id, refund) in streams.chain([(0, &mut self.refund)]) {
             if *refund > 0 && self.passing_bytes == 0 {
+                self.callers_windows.add(if id == 0 { *refund } else { 0 });
                 self.to_h2.push(&frame::window_update(id, mem::take(refund) as u32))?;
             }
         }
@@ -350,9 +356,13 @@ impl<B: Buf> Framer<B> {
         let (left, filler_of) = self.h2_rest;
         if left == 0 {
             let head = Head::parse(rest).ok_or_else(|| io::Error::other("`h2` has cut a head"))?;
-            // Filler for a stream that the caller has reset goes out, and is ignored there.
-            let is_filler =
-                head.kind == frame::DATA && head.length > 0 && self.hot(head.stream).is_some();
+            // A hot stream that is refused draws no filler, and sends its body through `h2`. Filler for a stream that
+            // the caller has reset goes out, and is ignored there.
+            let drawn = self.hot(head.stream).map_or(0, |hot| hot.filler);
+            let is_filler = head.kind == frame::DATA && (1..=drawn).contains(&head.length);
+            if head.kind == frame::DATA {
+                self.callers_windows.spend(head.length);
+            }
             self.h2_rest = (head.length, is_filler.then_some(head.stream));
             if !is_filler {
                 self.output.extend(head.bytes());

@@ -4,7 +4,7 @@
 //! fixes a connection's flow-control window before anyone knows who is on it.
 
 use std::{
-    io::ErrorKind,
+    io::{self, ErrorKind},
     pin::pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -21,7 +21,7 @@ use h2::{
     server::{self, SendResponse},
 };
 use http_body_util::BodyExt;
-use kestrel_net::{arrival, budget::Lease, gate::Gate};
+use kestrel_net::{arrival, budget::Lease, containment::PANICKED, gate::Gate};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -36,7 +36,7 @@ use super::{
     lane::Line,
     socket::Socket,
     streams,
-    wire::{Pipe, Wire},
+    wire::{FRAMER_PANICKED, Pipe, Wire},
 };
 
 const STREAMS_MAX: u32 = 1024;
@@ -119,10 +119,11 @@ async fn accept(
         let (request, mut responder) = match accepted {
             Ok(call) => call,
             Err(error) if error.is_library() => return Err("protocol_error"),
-            Err(error) if error.get_io().is_some_and(|it| it.kind() == ErrorKind::InvalidData) => {
-                return Err("protocol_error");
-            }
-            Err(_) => break,
+            Err(error) => match error.get_io().map(io::Error::kind) {
+                Some(ErrorKind::InvalidData) => return Err("protocol_error"),
+                Some(FRAMER_PANICKED) => return Err(PANICKED),
+                _ => break,
+            },
         };
         while calls.try_join_next().is_some() {}
         let (mut head, body) = request.into_parts();

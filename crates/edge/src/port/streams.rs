@@ -58,7 +58,6 @@ async fn answer(
     } else {
         (unless_reset(&mut responder, call.respond(head, body)).await?, None)
     };
-    // A refusal has no body, so the framer takes nothing for filler.
     let Some(opened) = handover.take() else {
         return send_response(call, response, responder).await;
     };

@@ -2,7 +2,7 @@
 //!
 //! The connection's task [drives](Wire::drive) it. `h2` has a [`Pipe`] in place of the socket, and is polled only
 //! when it has something to do. Whatever has been framed leaves in one write. Once the connection has a hot stream,
-//! its lane uses the [`Transport`] too, and alone reads it.
+//! its lane uses the [`Transport`] too, and alone reads it. A panic in the framer fails the connection, and nothing else.
 
 use std::{
     io,
@@ -14,7 +14,7 @@ use std::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::poll_fn;
-use kestrel_net::{budget::Lease, gate::Gate};
+use kestrel_net::{budget::Lease, containment::contain, gate::Gate};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -26,6 +26,9 @@ use super::{
 const READ_BYTES_MAX: usize = 4 << 10;
 /// The task yields after this many writes.
 const WRITES_MAX: usize = 8;
+
+/// What `h2` is told once the framer has panicked. No socket fails so.
+pub(super) const FRAMER_PANICKED: io::ErrorKind = io::ErrorKind::Deadlock;
 
 static FILLER: [u8; CREDIT_BYTES_MAX] = [0; CREDIT_BYTES_MAX];
 
@@ -45,8 +48,6 @@ pub(super) struct Transport<S, B> {
     is_flushed: bool,
     /// For the output that a full socket leaves here.
     pub(super) lease: Lease,
-    /// Has `h2` polled.
-    h2: Waker,
     /// Whether `h2` has handed over all the calls that it has read.
     is_h2_idle: bool,
     /// Who reads in place of the connection's task.
@@ -68,7 +69,10 @@ struct HotStream<B> {
 }
 
 struct Shared<B> {
+    /// It is changed only by [`Self::frame`].
     framer: Framer<B>,
+    /// Has `h2` polled.
+    h2: Waker,
     task: Option<Waker>,
     /// Whether `h2` has read all that there is for it, and has asked for more.
     wants_input: bool,
@@ -87,8 +91,10 @@ enum Shutdown {
 
 impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
     pub(super) fn new(socket: S, lease: Lease) -> (Self, Pipe<B>) {
+        let h2 = Gate::default();
         let shared = Arc::new(Mutex::new(Shared {
             framer: Framer::new(),
+            h2: h2.waker().clone(),
             task: None,
             wants_input: false,
             has_input_ended: false,
@@ -96,14 +102,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
             shutdown: Shutdown::NotAsked,
         }));
         let pipe = Pipe(shared.clone());
-        let h2 = Gate::default();
         let transport = Transport {
             socket,
             shared: shared.clone(),
             unwritten: Vec::new(),
             is_flushed: true,
             lease,
-            h2: h2.waker().clone(),
             is_h2_idle: false,
             reader: None,
         };
@@ -112,7 +116,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Wire<S, B> {
 
     /// See [`Framer::make_hot`].
     pub(super) fn make_hot(&self, stream: u32) -> Option<Outlet<B>> {
-        let is_hot = self.shared.lock().framer.make_hot(stream);
+        let is_hot = self.shared.lock().frame(|it| it.make_hot(stream)).ok()?;
         is_hot.then(|| Outlet(HotStream { shared: self.shared.clone(), stream }))
     }
 
@@ -172,14 +176,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Transport<S, B> {
 
     fn wake_h2_after(&mut self, progress: Poll<io::Result<()>>) {
         if self.has_moved_on(progress) {
-            self.h2.wake_by_ref();
+            self.shared.lock().h2.wake_by_ref();
         }
     }
 
     /// Keeps any failure for `h2` to find.
     fn has_moved_on(&mut self, progress: Poll<io::Result<()>>) -> bool {
         if let Poll::Ready(Err(error)) = &progress {
-            self.shared.lock().failure = Some(error.kind());
+            self.shared.lock().failure.get_or_insert(error.kind());
         }
         progress.is_ready()
     }
@@ -197,7 +201,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Transport<S, B> {
             let read = ready!(Pin::new(&mut self.socket).poll_read(context, &mut input));
             let shared = &mut *self.shared.lock();
             shared.has_input_ended = input.filled().is_empty() && read.is_ok();
-            let received = read.and_then(|()| shared.framer.receive(input.filled()));
+            let received = read.and_then(|()| shared.frame(|it| it.receive(input.filled()))?);
             if received.is_err() || shared.has_input_ended || !shared.framer.to_h2.output.is_empty()
             {
                 shared.wants_input = false;
@@ -213,13 +217,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Transport<S, B> {
             if shared.failure.is_some() || shared.shutdown == Shutdown::Done {
                 return Poll::Pending;
             }
-            if self.unwritten.is_empty() {
-                shared.framer.swap_output(&mut self.unwritten);
-            }
-            shared.framer.pay_refunds()?;
+            let has_room_for_h2 = shared.frame(|framer| {
+                if self.unwritten.is_empty() {
+                    framer.swap_output(&mut self.unwritten);
+                }
+                framer.pay_refunds().map(|()| framer.has_room_for_h2())
+            })??;
             let has_refunds = shared.wants_input && !shared.framer.to_h2.output.is_empty();
             shared.wants_input &= !has_refunds;
-            if shared.framer.has_room_for_h2() || has_refunds {
+            if has_room_for_h2 || has_refunds {
                 return Poll::Ready(Ok(()));
             }
             let is_closing = shared.shutdown == Shutdown::Asked;
@@ -254,7 +260,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin, B: Buf> Transport<S, B> {
     }
 }
 
-impl<B> Shared<B> {
+impl<B: Buf> Shared<B> {
+    /// Lets `work` change the framer. If that panics, the connection fails, and a framer with no streams takes its place.
+    fn frame<T>(&mut self, work: impl FnOnce(&mut Framer<B>) -> T) -> io::Result<T> {
+        contain(|| work(&mut self.framer)).ok_or_else(|| {
+            (self.framer, self.failure) = (Framer::new(), Some(FRAMER_PANICKED));
+            self.h2.wake_by_ref();
+            FRAMER_PANICKED.into()
+        })
+    }
+
     fn check(&self) -> io::Result<()> {
         self.failure.map_or(Ok(()), |kind| Err(kind.into()))
     }
@@ -285,7 +300,7 @@ impl<B: Buf> AsyncWrite for Pipe<B> {
     ) -> Poll<io::Result<usize>> {
         let shared = &mut *self.0.lock();
         shared.check()?;
-        match shared.framer.send_for_h2(frames)? {
+        match shared.frame(|it| it.send_for_h2(frames))?? {
             0 => Poll::Pending,
             bytes => Poll::Ready(Ok(bytes)),
         }
@@ -301,7 +316,7 @@ impl<B: Buf> AsyncWrite for Pipe<B> {
         if shared.shutdown == Shutdown::Done {
             return Poll::Ready(Ok(()));
         }
-        shared.framer.close_all();
+        shared.frame(Framer::close_all)?;
         (shared.shutdown, shared.wants_input) = (Shutdown::Asked, false);
         Poll::Pending
     }
@@ -311,14 +326,14 @@ impl<B: Buf> Outlet<B> {
     /// See [`Framer::tap`].
     pub(super) fn tap(&self) -> Tap<B> {
         let HotStream { shared, stream } = &self.0;
-        shared.lock().framer.tap(*stream);
+        _ = shared.lock().frame(|it| it.tap(*stream));
         Tap(HotStream { shared: shared.clone(), stream: *stream })
     }
 
     /// Frames all of `bytes` if nothing stands in the way, and says whether it did. The caller must then have the
     /// transport [written](Transport::write).
     pub(super) fn try_send(&self, bytes: &[u8]) -> bool {
-        self.0.shared.lock().framer.try_send(self.0.stream, bytes)
+        self.0.shared.lock().frame(|it| it.try_send(self.0.stream, bytes)).unwrap_or(false)
     }
 
     /// Frames `bytes` as credit and room allow. What came before must have been [sent](Self::poll_sent).
@@ -334,8 +349,8 @@ impl<B: Buf> Outlet<B> {
         mut send_filler: impl FnMut(Bytes) -> Option<()>,
     ) -> Poll<Option<()>> {
         loop {
-            let step = ready!(self.0.shared.lock().framer.poll_sent(self.0.stream, writer));
-            match step {
+            let step = self.0.shared.lock().frame(|it| it.poll_sent(self.0.stream, writer));
+            match ready!(step.unwrap_or(Poll::Ready(Step::Stop))) {
                 Step::GoOn => return Poll::Ready(Some(())),
                 Step::DrawCredit(bytes)
                     if send_filler(Bytes::from_static(&FILLER[..bytes])).is_some() => {}
@@ -353,22 +368,21 @@ impl<B: Buf> Drop for Outlet<B> {
 
 impl<B: Buf> HotStream<B> {
     /// Wakes the connection's task if the change leaves it anything to do.
-    fn change<T>(&self, change: impl FnOnce(&mut Framer<B>) -> T) -> T {
+    fn change<T: Default>(&self, change: impl FnOnce(&mut Framer<B>) -> T) -> T {
         let mut shared = self.shared.lock();
-        let result = change(&mut shared.framer);
-        shared.framer.fill_output();
+        let result = shared.frame(|framer| (change(framer), framer.fill_output()).0);
         let has_news = shared.framer.has_news();
         let task = shared.task.take_if(|_| has_news);
         drop(shared);
         task.into_iter().for_each(Waker::wake);
-        result
+        result.unwrap_or_default()
     }
 }
 
 impl<B: Buf> Tap<B> {
     /// See [`Framer::take_input`].
     pub(super) fn take(&self, reader: &Waker) -> BytesMut {
-        self.0.shared.lock().framer.take_input(self.0.stream, reader)
+        self.0.shared.lock().frame(|it| it.take_input(self.0.stream, reader)).unwrap_or_default()
     }
 
     /// See [`Framer::release`].

@@ -6,6 +6,7 @@ use kestrel_types::{Content, Fact, MemberId, MemberKey, Receipt};
 use prost::Message;
 
 use super::{History, Service, access::View};
+use crate::decoding::decoded;
 
 impl Service {
     pub(crate) async fn present_receipt(
@@ -14,7 +15,7 @@ impl Service {
         request: pb::PresentReceiptRequest,
     ) -> Result<pb::PresentReceiptResponse, Problem> {
         self.screen(key).await?;
-        let receipt = read(request)?;
+        let receipt = decoded(|| read(request))?;
         let place = receipt.place();
         // A replica that lags might know neither the floor nor the last recovery.
         let height = self.view(key, None, |view: View<'_>| Ok(view.height())).await?;

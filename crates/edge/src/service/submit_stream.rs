@@ -24,7 +24,7 @@ use kestrel_types::{Identity, MemberKey, ReadToken, TimelineId};
 use parking_lot::Mutex;
 
 use super::{Service, access::bad_key, stream_watcher::Pass};
-use crate::replica::Ended;
+use crate::{decoding::decoded, replica::Ended};
 
 /// Keep-alives leave up to this early, so that those of many streams share one wake-up of the thread.
 const KEEP_ALIVE_GRID_MS: u64 = 8;
@@ -177,8 +177,12 @@ impl SubmitStream {
         gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
         self.arrived_at = arrived_at;
         self.session.set_date(gateway.date_for_closes(self.sender.member));
-        let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
-        self.ending = received.err().map(Err);
+        let now = gateway.monotonic();
+        match decoded(|| Ok(self.session.receive(now, message, || gateway.next_call()))) {
+            Ok(received) => self.ending = received.err().map(Err),
+            // Nothing more is admitted or collected.
+            Err(panicked) => return self.failure = Some(panicked),
+        }
         // An observer answers pings, by which clients choose among observers.
         if self.session.is_waiting()
             && let Err(problem) = gateway.must_vote()
@@ -208,6 +212,7 @@ impl SubmitStream {
         if let Err(refusal) = self.session.verified(verdict) {
             let refusal = self.service.gateway.refuse(self.sender.member, refusal);
             self.ending = Some(Err(refusal.into()));
+            self.resize_lease();
         }
     }
 
@@ -220,7 +225,12 @@ impl SubmitStream {
     ) -> Option<Verdict> {
         let may_admit =
             self.session.is_waiting() && self.failure.is_none() && self.may_go_on(outlook).is_ok();
-        may_admit.then(|| self.session.admit(now, control))?.map(Verdict)
+        let verdict = may_admit.then(|| self.session.admit(now, control))?;
+        if verdict.is_none() {
+            // It may have refused batches of another timeline, which have no verdict.
+            self.resize_lease();
+        }
+        verdict.map(Verdict)
     }
 
     /// Gives the replica a batch that was let in, or records its refusal.
@@ -280,6 +290,11 @@ impl SubmitStream {
             || self.may_go_on(outlook).is_err()
     }
 
+    /// The memory of the replies for the next response, which stands for the work of encoding them.
+    pub(crate) fn reply_bytes(&self) -> usize {
+        self.session.reply_bytes()
+    }
+
     /// When a response is due even if nothing happens.
     pub(crate) fn keep_alive_at(&self) -> Option<Instant> {
         let ms = self.session.keep_alive_at()?.as_millis() as u64;
@@ -322,6 +337,7 @@ impl SubmitStream {
         if !response.replies.is_empty() {
             response.token = token.0;
         }
+        self.resize_lease();
         response
     }
 }
@@ -329,9 +345,9 @@ impl SubmitStream {
 impl Finished {
     fn next(&self) -> Option<(Taken, Ended)> {
         let batches = &mut *self.batches.lock();
-        if batches.is_empty() {
-            // One message of many batches must not leave its stream with a large buffer.
-            batches.shrink_to(4);
+        // One message of many batches must not leave its stream with a larger buffer than is charged for them.
+        if batches.len() <= batches.capacity() / 4 {
+            batches.shrink_to((2 * batches.len()).max(4));
         }
         batches.pop_front()
     }

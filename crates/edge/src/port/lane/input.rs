@@ -1,9 +1,8 @@
-//! From a group's sockets to the replica. A visit takes one message of each stream, or what is left of it.
+//! From a group's sockets to the replica. Each step of a visit is bounded, however many streams the line has.
 
 use std::{
     sync::atomic::Ordering::Relaxed,
     task::{Context, Poll},
-    time::{Duration, Instant},
 };
 
 use kestrel_admission::Unverified;
@@ -11,7 +10,7 @@ use kestrel_net::{arrival, budget::Stopwatch};
 
 use super::{
     Side,
-    line::{Exit, HotSubmit, Lent, Line, State, Visit},
+    line::{Exit, HotSubmit, Lent, State, Visit, time_limit},
 };
 use crate::{
     grpc::decode_submit,
@@ -20,15 +19,15 @@ use crate::{
 
 /// What a visit reads of a socket. It stops sooner, as soon as there is anything for `h2`, whose frames are far dearer.
 const READ_BYTES_MAX: usize = 32 << 10;
-/// A line's further streams wait for its next visit once this one has taken so long.
-const READING_MAX: Duration = Duration::from_micros(200);
+/// A line's further streams wait for its next visit once it has had so many signatures checked.
+const SIGNATURES_MAX: usize = 16;
 /// Likewise its further batches, once it has had so many bytes admitted.
 const ADMITTED_BYTES_MAX: usize = 32 << 10;
 
 pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a>>) {
     let (mut group, mut watch) = (Vec::with_capacity(super::GROUP_MAX), Stopwatch::start());
     for mut visit in visits {
-        read(visit.line, &mut visit.state);
+        read(&mut visit);
         visit.unpaid += watch.lap();
         visit.pay(watch.started());
         group.push(visit);
@@ -44,7 +43,7 @@ pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a
             visit.state.submits[position].stream.stream.forward(verdict);
             visit.unpaid += share;
         }
-        visit.state.submits.iter_mut().for_each(|submit| go_on(visit.line, submit, &outlook));
+        go_on(&mut visit, &outlook);
         visit.unpaid += watch.lap();
         visit.end(watch.started());
     }
@@ -63,14 +62,15 @@ fn admit(
     service.with_admission(|now, control| {
         for (nth, visit) in group.iter_mut().enumerate() {
             let mut room = ADMITTED_BYTES_MAX;
-            for (position, submit) in streams(&mut visit.state).enumerate() {
+            visit.step(Side::Input, |position, submit| {
                 while room > 0
-                    && let Some(verdict) = submit.stream.admit(outlook, now, control)
+                    && let Some(verdict) = submit.stream.stream.admit(outlook, now, control)
                 {
                     room = room.saturating_sub(verdict.weight_bytes());
                     verdicts.push((nth, position, verdict));
                 }
-            }
+                room == 0
+            });
             if room == 0 {
                 visit.line.waker(Side::Input).wake_by_ref();
             }
@@ -83,23 +83,20 @@ fn streams(state: &mut State) -> impl Iterator<Item = &mut HotSubmit> {
     state.submits.iter_mut().map(|it| &mut it.stream)
 }
 
-fn read(line: &Line, state: &mut State) {
+fn read(visit: &mut Visit<'_>) {
+    let line = visit.line;
     let (waker, quota) = (line.waker(Side::Input), &line.connection.read_quota);
     line.transport.lock().read(waker, || {
         line.connection.end_quantum();
         quota.quantum_left.store(READ_BYTES_MAX, Relaxed);
     });
     let (mut context, arrived_at) = (Context::from_waker(waker), quota.input.since());
-    streams(state).for_each(|submit| submit.pump.poll_on_lane(&context, arrived_at));
-    let began = (state.submits.len() > 1).then(Instant::now);
-    let last = state.submits.iter_mut().position(|submit| {
+    streams(&mut visit.state).for_each(|submit| submit.pump.poll_on_lane(&context, arrived_at));
+    let is_late = time_limit(visit.state.submits.len());
+    visit.step(Side::Input, |_, submit| {
         read_on_lane(submit, &mut context);
-        began.is_some_and(|at| at.elapsed() > READING_MAX)
+        is_late()
     });
-    if let Some(last) = last {
-        state.submits.rotate_left(last + 1);
-        waker.wake_by_ref();
-    }
 }
 
 /// Says whether it has read anything.
@@ -118,12 +115,14 @@ fn read_on_lane(
 fn verify(group: &mut [Visit<'_>], watch: &mut Stopwatch) {
     let (mut owners, mut signatures) = (Vec::new(), Vec::new());
     for (nth, visit) in group.iter_mut().enumerate() {
-        for (position, submit) in streams(&mut visit.state).enumerate() {
-            if let Some(signature) = submit.stream.next_signature() {
+        let full = signatures.len() + SIGNATURES_MAX;
+        visit.step(Side::Input, |position, submit| {
+            if let Some(signature) = submit.stream.stream.next_signature() {
                 owners.push((nth, position));
                 signatures.push(signature);
             }
-        }
+            signatures.len() == full
+        });
     }
     if signatures.is_empty() {
         return;
@@ -136,17 +135,23 @@ fn verify(group: &mut [Visit<'_>], watch: &mut Stopwatch) {
     }
 }
 
-/// Queues the line again for whatever the stream has left to do.
-fn go_on(line: &Line, submit: &mut Lent<HotSubmit>, outlook: &Outlook) {
+/// Queues the line again for whatever its streams have left to do. Reading on here mostly finds nothing, and spares a visit.
+fn go_on(visit: &mut Visit<'_>, outlook: &Outlook) {
+    let (line, is_late) = (visit.line, time_limit(visit.state.submits.len()));
     let waker = line.waker(Side::Input);
-    let has_read =
-        submit.stream.is_held_back && read_on_lane(submit, &mut Context::from_waker(waker));
-    let stream = &submit.stream.stream;
-    if has_read || stream.needs_verifying() {
-        waker.wake_by_ref();
-    }
-    if stream.has_news(outlook) && submit.stream.responses.has_room() {
-        line.output_waker().wake_by_ref();
+    visit.step(Side::Input, |_, submit| {
+        if submit.stream.is_held_back && read_on_lane(submit, &mut Context::from_waker(waker)) {
+            waker.wake_by_ref();
+        }
+        is_late()
+    });
+    for HotSubmit { stream, responses, .. } in streams(&mut visit.state) {
+        if stream.needs_verifying() {
+            waker.wake_by_ref();
+        }
+        if stream.has_news(outlook) && responses.has_room() {
+            line.output_waker().wake_by_ref();
+        }
     }
 }
 

@@ -36,6 +36,9 @@ use crate::{
     service::{Feed, Service, SubmitStream},
 };
 
+/// A line's further streams wait for its next visit once a step has taken so long.
+const STEP_MAX: Duration = Duration::from_micros(200);
+
 pub(in crate::port) struct Line {
     pub(super) connection: Arc<Connection>,
     pub(super) transport: Arc<Mutex<Transport<Socket, Chunk>>>,
@@ -102,6 +105,8 @@ pub(super) struct Visit<'a> {
     pub(super) state: MutexGuard<'a, State>,
     /// The CPU time that is yet to be charged.
     pub(super) unpaid: Duration,
+    /// The fewest `Submit` streams that any step has served before it had to stop. The others go first next time.
+    served: Option<usize>,
 }
 
 impl HotSubmit {
@@ -191,7 +196,7 @@ impl Line {
             let turn = serve_in_turn(Arc::downgrade(self), self.connection.meter.clone());
             state.debt.insert(JoinSet::new()).spawn(arrival::scope(Instant::now(), turn));
         }
-        state.debt.is_none().then(|| Visit { line: self, state, unpaid: Duration::ZERO })
+        state.debt.is_none().then(|| Visit::new(self, state))
     }
 }
 
@@ -202,8 +207,7 @@ async fn serve_in_turn(line: Weak<Line>, meter: Arc<Meter>) {
     meter.spend(turn, &mut || ());
     let Some(line) = line.upgrade() else { return };
     line.state.lock().debt.take().into_iter().for_each(|mut own| own.detach_all());
-    let visit =
-        || std::iter::once(Visit { line: &line, state: line.state.lock(), unpaid: Duration::ZERO });
+    let visit = || std::iter::once(Visit::new(&line, line.state.lock()));
     unconstrained(async {
         [Side::Input, Side::Output].into_iter().for_each(|it| serve(&line.service, it, visit()));
     })
@@ -228,7 +232,41 @@ impl<T> Drop for Loan<'_, T> {
     }
 }
 
-impl Visit<'_> {
+/// Serves streams in their order, until `is_spent` says that the step has done enough. Says how many it has then served.
+pub(super) fn until_spent<T>(
+    streams: &mut [T],
+    is_spent: impl FnMut(&mut T) -> bool,
+) -> Option<usize> {
+    let served = streams.iter_mut().position(is_spent)? + 1;
+    (served < streams.len()).then_some(served)
+}
+
+/// Says whether a step that began just now has run out of time. One stream alone needs no look at the clock.
+pub(super) fn time_limit(streams: usize) -> impl Fn() -> bool {
+    let began = (streams > 1).then(Instant::now);
+    move || began.is_some_and(|at| at.elapsed() > STEP_MAX)
+}
+
+impl<'a> Visit<'a> {
+    fn new(line: &'a Line, state: MutexGuard<'a, State>) -> Self {
+        Self { line, state, unpaid: Duration::ZERO, served: None }
+    }
+
+    /// One step for the `Submit` streams, each with its position: see [`until_spent`]. If any is left out, this `side`
+    /// is queued again.
+    pub(super) fn step(
+        &mut self,
+        side: Side,
+        mut is_spent: impl FnMut(usize, &mut Lent<HotSubmit>) -> bool,
+    ) {
+        let mut positions = 0..;
+        let mut position = || positions.next().expect("it has no end");
+        if let Some(served) = until_spent(&mut self.state.submits, |it| is_spent(position(), it)) {
+            self.served = Some(self.served.map_or(served, |fewest| fewest.min(served)));
+            self.line.waker(side).wake_by_ref();
+        }
+    }
+
     /// Charges for all so far, so that the member's other lines find the budget as it stands.
     pub(super) fn pay(&mut self, now: Instant) {
         self.line.cpu(Work::Settling).charge(now, mem::take(&mut self.unpaid));
@@ -238,6 +276,7 @@ impl Visit<'_> {
     pub(super) fn end(mut self, now: Instant) {
         self.pay(now);
         let State { submits, feeds, timer, .. } = &mut *self.state;
+        submits.rotate_left(self.served.unwrap_or(0));
         give_back(submits);
         give_back(feeds);
         // A stream that has no room is woken when it has.

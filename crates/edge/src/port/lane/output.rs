@@ -9,16 +9,19 @@ use kestrel_net::budget::{Stopwatch, Work};
 
 use super::{
     GROUP_MAX, Side,
-    line::{Exit, HotFeed, Lent, Line, State, Visit},
+    line::{Exit, HotFeed, Lent, Line, State, Visit, time_limit, until_spent},
 };
 use crate::service::{Due, LivePage, Outlook, Service};
+
+/// A line's further streams respond in its next visit once the replies of this one take so much memory.
+const REPLY_BYTES_MAX: usize = 128 << 10;
 
 pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a>>) {
     let (outlook, mut watch) = (service.outlook(), Stopwatch::start());
     let (mut group, mut due) = (Vec::with_capacity(GROUP_MAX), Vec::with_capacity(GROUP_MAX));
     for mut visit in visits {
         let (nth, before) = (group.len(), due.len());
-        collect(visit.line, &mut visit.state, &outlook, |position| due.push((nth, position)));
+        collect(&mut visit, &outlook, |position| due.push((nth, position)));
         visit.unpaid += watch.lap();
         if send_pages(visit.line, &mut visit.state, &outlook, due.len() > before) {
             let spent = watch.lap();
@@ -53,8 +56,8 @@ pub(super) fn serve<'a>(service: &Service, visits: impl Iterator<Item = Visit<'a
 }
 
 /// Takes each `Submit` stream's answers, and names the position of each that `is_due` to respond.
-fn collect(line: &Line, state: &mut State, outlook: &Outlook, mut is_due: impl FnMut(usize)) {
-    let State { submits, feeds, alerts, .. } = state;
+fn collect(visit: &mut Visit<'_>, outlook: &Outlook, mut is_due: impl FnMut(usize)) {
+    let (line, State { submits, feeds, alerts, .. }) = (visit.line, &mut *visit.state);
     _ = alerts.poll(&Context::from_waker(line.output_waker()), |context| {
         for Lent { stream, .. } in submits.iter_mut() {
             stream.stream.watch(context);
@@ -66,29 +69,39 @@ fn collect(line: &Line, state: &mut State, outlook: &Outlook, mut is_due: impl F
         }
         Poll::<()>::Pending
     });
-    for (position, Lent { stream, exit, .. }) in submits.iter_mut().enumerate() {
+    let mut reply_bytes = 0;
+    visit.step(Side::Output, |position, Lent { stream, exit, .. }| {
         if stream.responses.has_room() {
             match stream.stream.collect(outlook) {
                 Due::Nothing => {}
                 Due::Response => is_due(position),
                 Due::End(end) => *exit = Some(Exit::Ended(end)),
             }
+            reply_bytes += stream.stream.reply_bytes();
         }
-    }
+        reply_bytes >= REPLY_BYTES_MAX
+    });
 }
 
 /// Says whether any feed had something to do. If the line `is_writing` anyway, no event waits for its turn.
 fn send_pages(line: &Line, state: &mut State, outlook: &Outlook, is_writing: bool) -> bool {
     let (mut context, mut has_worked) = (Context::from_waker(state.alerts.waker()), false);
-    for Lent { stream: HotFeed { feed, responses }, exit, .. } in &mut state.feeds {
+    let is_late = time_limit(state.feeds.len());
+    let served = until_spent(&mut state.feeds, |Lent { stream, exit, .. }| {
+        let HotFeed { feed, responses } = stream;
         let can_send = || responses.has_room() && line.cpu(Work::Reading).is_free();
         match feed.live_page(outlook, can_send, is_writing) {
-            Ok(LivePage::NotDue) => continue,
+            Ok(LivePage::NotDue) => return false,
             Ok(LivePage::Ready(page)) => responses.send(&page, &mut context),
             Ok(LivePage::Behind) => *exit = Some(Exit::Slow),
             Err(problem) => *exit = Some(Exit::Ended(Err(problem))),
         }
         has_worked = true;
+        is_late()
+    });
+    if let Some(served) = served {
+        state.feeds.rotate_left(served);
+        line.output_waker().wake_by_ref();
     }
     has_worked
 }

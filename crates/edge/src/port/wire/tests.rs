@@ -42,6 +42,8 @@ enum Handler {
     Echoes,
     Reads,
     NeverReads,
+    /// Answers with a body through `h2`, as the refusal of a call that is not gRPC does.
+    Refuses,
 }
 
 fn seeds(default: u64) -> impl Iterator<Item = (u64, StdRng)> {
@@ -116,6 +118,8 @@ async fn handle(
         let mut response = responder.send_response(Response::new(()), false).ok()?;
         if handler == Handler::NeverReads {
             return std::future::pending().await;
+        } else if handler == Handler::Refuses {
+            return response.send_data(Bytes::from_static(b"refused"), true).ok();
         }
         loop {
             match body.frame().await.map(|frame| frame.map(|frame| frame.into_data().unwrap())) {
@@ -359,4 +363,46 @@ async fn a_caller_may_fill_a_tapped_streams_window_and_is_cut_off_beyond_it() {
         let cause = server.await.unwrap().err().and_then(h2::Error::into_io).map(|it| it.kind());
         assert_eq!(cause == Some(io::ErrorKind::InvalidData), excess > 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_stream_that_is_refused_gets_its_body_and_its_end() {
+    let (near, far) = duplex(1 << 16);
+    tokio::spawn(serve_framed(far, Handler::Refuses, Seen::default()));
+    let pieces =
+        [greeting(), frame(frame::SETTINGS, frame::ACK, 0, &[]), open(1), open(3), open(7)];
+    let said = converse(near, &pieces).await.into_iter().filter(|it| it.0.kind == frame::DATA);
+    let bodies = Vec::from_iter(said.map(|(head, body)| (head.stream, head.ends_stream(), body)));
+    assert_eq!(bodies, [1, 3, 7].map(|stream| (stream, true, b"refused".to_vec())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_streams_keep_no_window_from_a_caller_that_returns_it_only_when_all_is_spent() {
+    let (near, far) = duplex(1 << 20);
+    tokio::spawn(serve_framed(far, Handler::Echoes, Seen::default()));
+    let mut pieces = vec![greeting(), frame(frame::SETTINGS, frame::ACK, 0, &[])];
+    pieces.extend([1, 3].map(|it| [open(it), frame(frame::DATA, 0, it, b"hot")].concat()));
+    pieces.push(open(5));
+    pieces.extend(vec![frame(frame::DATA, 0, 5, &[0; frame::PAYLOAD_BYTES_MAX]); 4]);
+    let said = converse(near, &pieces).await.into_iter().filter(|it| it.0.kind == frame::DATA);
+    assert_eq!(said.map(|(head, _)| head.length).sum::<usize>(), 65_535);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_in_the_framer_fails_only_its_connection() {
+    let (mut near, far) = duplex(1 << 16);
+    let (mut wire, pipe) = Wire::<_, Bytes>::new(far, meter().lease(0));
+    near.write_all(&[greeting(), open(1)].concat()).await.unwrap();
+    let mut session = wire.drive(builder().handshake::<_, Bytes>(pipe)).await.unwrap();
+    let _call = wire.drive(session.accept()).await.unwrap().unwrap();
+    let outlet = wire.make_hot(1).unwrap();
+    let call = tokio::spawn(async move {
+        sleep(Duration::from_secs(1)).await;
+        // The framer asserts that a stream sends one part at a time.
+        (0..2).for_each(|_| outlet.send(Bytes::from_static(b"part")));
+        outlet.poll_sent(Waker::noop(), |_| Some(()))
+    });
+    let failure = timeout(STALL, wire.drive(session.accept())).await.unwrap().unwrap().unwrap_err();
+    assert_eq!(failure.get_io().map(io::Error::kind), Some(FRAMER_PANICKED));
+    assert_eq!(call.await.unwrap(), Poll::Ready(None));
 }
