@@ -1,4 +1,4 @@
-# Verdict: holds (framer)
+# Verdict: holds (found)
 """An idle `Submit` stream stalls every other call of a grpcio channel that has small, fixed windows.
 
 The channel has two of gRPC's documented options: no probing of the bandwidth, and a read-ahead of 4 KiB. It opens a

@@ -1,4 +1,4 @@
-# Verdict: holds (framer)
+# Verdict: holds (found)
 """One member stops every replica with a call that is refused.
 
 At each replica, the member begins large messages on `Submit` streams until its memory budget there is full. On another

@@ -1,4 +1,4 @@
-# Verdict: holds (revocation)
+# Verdict: holds (found)
 """A revoked key is shown a payment, with its details, that was made after the revocation.
 
 The holder of member 2's key searches for a reference, with a `since_time_us` four seconds ahead. The gateway checks the

@@ -1,4 +1,4 @@
-# Verdict: holds (budgets)
+# Verdict: holds (found)
 """One member makes a replica hold five times its budget of memory, for as long as it likes.
 
 It opens 128 `Submit` streams whose HTTP/2 windows are zero, and sends one message of 128 KiB on each. A message has

@@ -11,6 +11,7 @@ mod demand;
 mod drain;
 mod interval;
 mod member;
+mod memory;
 mod overdraft;
 mod refusal;
 mod session;

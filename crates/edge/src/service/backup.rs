@@ -60,7 +60,9 @@ impl Service {
         request: pb::ExportHistoryRequest,
     ) -> Result<pb::ExportHistoryResponse, Problem> {
         let pb::ExportHistoryRequest { from_height, to_height, skip_missing, to_newest } = request;
-        self.view_for_archive(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
+        let look = |view: View<'_>| view.caller.must_be_operator().map(|()| view.height());
+        // The key was good at this height, and may have been revoked since.
+        let checked = self.view_for_archive(key, Some(to_height), look).await?;
         let snapshot = self.gateway.snapshot_files().saved.lowest_in_use();
         self.look_up(key, Height(to_height), move |history| {
             // What a replica keeps below that is only for its peers.
@@ -71,7 +73,8 @@ impl Service {
                 from = gap.map_or(from, |gap| gap.end().next().0);
             }
             let mut blocks = Vec::new();
-            let through = if to_newest == Some(true) { history.newest().0 } else { to_height };
+            let newest = history.newest().min(checked).0;
+            let through = if to_newest == Some(true) { newest } else { to_height };
             for stored in history.stored((from..=through).take(PAGE_BLOCKS_MAX)) {
                 let encoded = match stored {
                     // The next page will meet the same failure, and these blocks are not lost with it.

@@ -1,7 +1,7 @@
 //! Statements and trial balances of business days. A closed day is read from its last block.
 
 use kestrel_api::{Invalid, Problem, ProblemCode, business_date, pb};
-use kestrel_types::{BusinessDate, ClosedDay, LastClose, MemberKey};
+use kestrel_types::{BusinessDate, ClosedDay, Height, LastClose, MemberKey};
 
 use super::{History, Service, access::View};
 
@@ -64,7 +64,9 @@ impl Service {
         read: impl Fn(&ClosedDay) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let find = move |history: &History| history.closed_day_reaching_back(date, last, read);
-        self.look_up(key, last.height, find).await?.ok_or_else(|| not_closed(last))
+        // Only the last close is known to be recent.
+        let first = if last.date == Some(date) { last.height } else { Height(0) };
+        self.look_back(key, (first, last.height), find).await?.ok_or_else(|| not_closed(last))
     }
 }
 

@@ -15,10 +15,13 @@ use std::{
 use futures_util::{FutureExt, future::BoxFuture};
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_net::budget::Meter;
-use kestrel_replica::Status;
+use kestrel_replica::{Retry, Status};
 use kestrel_store::history::{self, FeedEntry, FeedEvent, FeedQuery, Movement, Sent};
 use kestrel_types::{Effect, Height, MemberId, MemberKey, Place, Term};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     History, Outlook, Service,
@@ -28,10 +31,17 @@ use super::{
     live_feeds::{Attachment, Subscription},
     notices, retryable,
     stream_watcher::Pass,
+    turned_away,
 };
 
 /// The longest between two pages, so that a reader can tell a quiet feed from a dead one.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// About how long a page of the history holds a thread. Lookups, which take far less, go before a crowd's pages.
+const PAGE_TIME: Duration = Duration::from_millis(5);
+
+/// A page, where the next starts, and the last block that it might have read.
+type Read = Result<(pb::FeedPage, Place, Height), Problem>;
 
 /// One reader of a member's feed.
 pub(crate) struct Feed {
@@ -53,6 +63,10 @@ pub(crate) struct Feed {
     cleared: Height,
     /// Whether its last read stopped short of what it might have read.
     is_behind: bool,
+    /// Holds the task that reads its next page from the history, if one does. It outlasts empty pages.
+    reading: JoinSet<Read>,
+    /// Whether it is a stream. A single page must bring its reader on, and so waits for its read.
+    is_stream: bool,
     live: Option<Live>,
     only_events: bool,
     only_client: Option<u64>,
@@ -89,7 +103,7 @@ impl Service {
         if request.to_height.is_some() {
             return Err(Invalid("a stream has no end: give `to_height` only to `ReadFeed`").into());
         }
-        self.open_feed(key, request).await
+        Ok(Feed { is_stream: true, ..self.open_feed(key, request).await? })
     }
 
     async fn open_feed(
@@ -119,6 +133,8 @@ impl Service {
             subscription: has_end.then(|| self.live_feeds.follow(member, !request.only_events())),
             cleared,
             is_behind: false,
+            reading: JoinSet::new(),
+            is_stream: false,
             live: None,
             takes_columns: request.takes_event_columns(),
             takes_directory_commands: request.takes_directory_commands(),
@@ -156,7 +172,7 @@ impl Feed {
                 return Err(bad_key());
             }
             let Some(cleared) = cleared else { break };
-            page = self.read(cleared.min(self.last)).await?;
+            page = self.read(cleared.min(self.last), deadline).await?;
         }
         let status = self.service.gateway.current_status();
         self.check(&page, &status, if at_once { Height(0) } else { final_height })?;
@@ -202,7 +218,7 @@ impl Feed {
     /// Waits until the member may have something to read, or the deadline. Says how far it may read, if at all.
     async fn wait_for_news(&mut self, deadline: Instant) -> Option<Height> {
         let Self { member, only_events, next: Place { height: next, .. }, .. } = *self;
-        if self.cleared >= next {
+        if self.cleared >= next || !self.reading.is_empty() {
             return Some(self.cleared);
         }
         let follow = || self.service.live_feeds.follow(member, !only_events);
@@ -245,19 +261,50 @@ impl Feed {
         }
     }
 
-    async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
-        let Self { member, next: from, only_events, .. } = *self;
-        let (service, reader, convert) =
-            (&self.service, self.key.identity.member, self.converter(through));
-        let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
-        let read = move |history: &History| history.feed_page(query).map(convert);
-        let page;
-        (page, self.next) = match service.gateway.history().live_page(query, through) {
-            Some(page) => convert(page),
-            None => service.read_history(reader, read).await?,
+    /// The next page, up to the block `through`. It is empty if a stream's read still waits for its turn at the `deadline`.
+    async fn read(&mut self, through: Height, deadline: Instant) -> Result<pb::FeedPage, Problem> {
+        let at_hand = self.reading.is_empty().then(|| self.begin_read(through)).flatten();
+        let read = match at_hand {
+            Some(read) => Some(read),
+            None => self.await_read(deadline).await,
         };
-        self.is_behind = self.next.height <= through;
+        self.is_behind = true;
+        let Some((page, next, through)) = read.transpose()? else { return Ok(Default::default()) };
+        (self.next, self.is_behind) = (next, next.height <= through);
         Ok(page)
+    }
+
+    /// Makes the page at once if memory has it, and otherwise begins to read the history.
+    fn begin_read(&mut self, through: Height) -> Option<Read> {
+        let Self { member, next: from, only_events, .. } = *self;
+        let (reader, convert) = (self.key.identity.member, self.converter(through));
+        let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
+        let convert = move |page| {
+            let (page, next) = convert(page);
+            (page, next, through)
+        };
+        if let Some(page) = self.service.gateway.history().live_page(query, through) {
+            return Some(Ok(convert(page)));
+        }
+        let (service, read) =
+            (self.service.clone(), move |it: &History| it.feed_page(query).map(convert));
+        self.reading.spawn(async move {
+            service.read_on(&service.readers, (reader, PAGE_TIME), read).await
+        });
+        None
+    }
+
+    /// A stream stays silent while no read at all comes to an end, so that its reader leaves a replica whose disk hangs.
+    async fn await_read(&mut self, mut deadline: Instant) -> Option<Read> {
+        let finished = self.service.readers.finished();
+        loop {
+            if let Ok(read) = timeout_at(deadline, self.reading.join_next()).await {
+                return Some(read?.unwrap_or_else(|_| Err(turned_away(Retry::Draining))));
+            } else if self.is_stream && self.service.readers.finished() > finished {
+                return None;
+            }
+            deadline += SILENCE_MAX / 4;
+        }
     }
 }
 

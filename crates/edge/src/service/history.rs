@@ -1,22 +1,21 @@
 //! Reads of the final history. Each first looks at the state, which decides what the caller may
-//! see, and then goes to the disk on one of a few threads.
+//! see, and then goes to the disk on one of a few [threads](super::readers).
 
-use kestrel_api::{Invalid, Problem, ProblemCode, pb};
+use std::time::Duration;
+
+use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::Retry;
-use kestrel_store::history::{StatementEntry, StatementQuery, Unavailable};
+use kestrel_store::history::Unavailable;
 use kestrel_types::{
-    AccountId, Answer, ClientId, Effect, Executed, Header, Height, LedgerEvent, MemberId,
-    MemberKey, Operation, Outcome, Place, Request, RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp,
-    Transfer, codec,
+    AccountId, Answer, ClientId, Effect, Executed, Height, LedgerEvent, MemberId, MemberKey,
+    Operation, Outcome, Request, RulesVersion, Seq, Timestamp, Transfer, codec,
 };
 
 use super::{
-    History, Quota, Service, access::View, cursor::place_of, not_found, retired, retryable,
+    History, Quota, Service, access::View, not_found, readers::Readers, retired, retryable,
     turned_away,
 };
 
-const STATEMENT_ENTRIES: u32 = 100;
-const STATEMENT_ENTRIES_MAX: u32 = 1000;
 /// A page of the log ends with the block that brings it to any of these.
 const LOG_ENTRIES_MAX: usize = 16_384;
 const LOG_BLOCKS_MAX: usize = 4096;
@@ -36,41 +35,58 @@ pub(super) fn unavailable(why: Unavailable) -> Problem {
 }
 
 impl Service {
-    /// Waits for `reader`'s turn, and wraps `read` so that whichever thread runs it charges them.
-    pub(super) async fn scan<T, R: FnOnce(&History) -> T>(
+    /// Runs `read` on one of `readers`, in `reader`'s turn and on its budget. See [`Readers::run`] for what is `expected`.
+    pub(super) async fn read_on<T: Send + 'static>(
         &self,
-        reader: MemberId,
-        read: R,
-    ) -> impl FnOnce(&History) -> T + use<T, R> {
-        let budget = self.budgets.of(reader);
-        let turn = budget.scans.charge(0).await;
-        move |history| {
-            let _turn = turn;
-            budget.reading.spend(|| read(history)).0
-        }
+        readers: &Readers,
+        (reader, expected): (MemberId, Duration),
+        read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let (budget, history) = (self.budgets.of(reader), self.gateway.history().clone());
+        let scan = budget.scans.charge(0).await;
+        let read = readers.run(reader, expected, move || {
+            let _scan = scan;
+            budget.reading.spend(|| read(&history)).0
+        });
+        read.await.ok_or_else(|| turned_away(Retry::Draining))?.map_err(unavailable)
     }
 
-    /// Runs `read` where it may wait for the disk, on `reader`'s budget.
+    /// Runs a short `read` where it may wait for the disk.
     pub(super) async fn read_history<T: Send + 'static>(
         &self,
         reader: MemberId,
         read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
     ) -> Result<T, Problem> {
-        let (scan, history) = (self.scan(reader, read).await, self.gateway.history().clone());
-        let read = tokio::task::spawn_blocking(move || scan(&history));
-        read.await.map_err(|_| turned_away(Retry::Draining))?.map_err(unavailable)
+        self.read_on(&self.readers, (reader, Duration::ZERO), read).await
     }
 
-    /// What a call does with the history, under its member's quota, once that reaches `height`.
+    /// What a call does with the retained history, under its member's quota, once that reaches `height`.
     pub(super) async fn look_up<T: Send + 'static>(
         &self,
         key: &MemberKey,
         height: Height,
         read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
     ) -> Result<T, Problem> {
+        self.look_back(key, (Height(u64::MAX), height), read).await
+    }
+
+    /// Likewise for a read that goes back to the block `first`, which may have to come from the archive.
+    pub(super) async fn look_back<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        (first, height): (Height, Height),
+        read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
+    ) -> Result<T, Problem> {
         let _quota = self.gateway.open(key.identity, Quota::History)?;
         self.reach(height).await?;
-        self.read_history(key.identity.member, read).await
+        let is_old = self.has_outline() && first < self.gateway.history().oldest();
+        let readers = if is_old { &self.archive_readers } else { &self.readers };
+        self.read_on(readers, (key.identity.member, Duration::ZERO), read).await
+    }
+
+    /// Whether this replica answers from the archive for blocks below its floor.
+    pub(super) fn has_outline(&self) -> bool {
+        self.gateway.history().earliest() < self.gateway.history().oldest()
     }
 
     pub(crate) async fn get_request(
@@ -145,7 +161,7 @@ impl Service {
             let (it, _) = it.holding(height)?;
             Ok((it.block(height)?.executed, it.finality(height)?))
         };
-        let (block, finality) = self.look_up(key, height, read).await?;
+        let (block, finality) = self.look_back(key, (height, height), read).await?;
         let found = block.body.requests().nth(index as usize);
         let sees_all = found.is_some_and(|(sender, _)| caller.may_read(sender.member));
         let is_party =
@@ -180,66 +196,6 @@ impl Service {
         Ok((&receipt.ok_or_else(|| not_found("request"))?).into())
     }
 
-    pub(crate) async fn get_statement(
-        &self,
-        key: &MemberKey,
-        mut request: pb::GetStatementRequest,
-    ) -> Result<pb::GetStatementResponse, Problem> {
-        let reference = std::mem::take(&mut request.reference);
-        let look = move |view: View<'_>| Ok((view.account(request.account)?, *view.state.header()));
-        let mut seen = self.view(key, request.token, look).await;
-        // Others may have more of the period than this replica, and the last page may be theirs.
-        if request.token.is_some() && seen.as_ref().is_ok_and(|(_, at)| goes_beyond(&request, at)) {
-            seen = self.view(key, None, look).await;
-        }
-        let (account, header @ Header { height, .. }) = seen?;
-        if reference.len() > TEXT_BYTES_MAX {
-            return Err(Invalid("a `reference` holds at most 64 bytes").into());
-        }
-        let timeline = self.check_cursor(key, request.cursor).await?;
-        let limit = match request.limit {
-            0 => STATEMENT_ENTRIES,
-            limit => limit.min(STATEMENT_ENTRIES_MAX),
-        };
-        let bounds = request.clone();
-        let read = move |history: &History| loop {
-            let (from, through) = period(history, &bounds, height)?;
-            // No one balance would be right for both ends of such a period.
-            if from > (Place { height: through.next(), index: 0 }) {
-                return Ok(None);
-            }
-            let (known, limit) = ((height, account.balance), limit as usize);
-            let query = StatementQuery { account: account.id, from, through, limit, known };
-            let page = if bounds.with_details() {
-                History::statement_with_details
-            } else {
-                History::statement
-            };
-            match history.statement_reaching_back(&query, page) {
-                // A period with no start begins at the floor, which has risen meanwhile.
-                Err(Unavailable::Expired { .. }) if period(history, &bounds, height)?.0 > from => {}
-                page => return Ok(Some((from.height, page?))),
-            }
-        };
-        let inverted = Invalid("the period begins after its end, or after the newest block");
-        let (first, mut page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
-        if !reference.is_empty() {
-            page.entries.retain(|it| it.movement.reference.as_deref() == Some(&reference));
-        }
-        let has_start =
-            request.cursor.is_some() || request.from_height.or(request.from_time_us).is_some();
-        Ok(pb::GetStatementResponse {
-            currency: account.currency.to_string(),
-            opening_balance: page.opening.0,
-            entries: page.entries.into_iter().map(|one| statement_entry(account.id, one)).collect(),
-            closing_balance: page.closing.0,
-            next: page.next.map(|next| self.cursor_at(next, timeline)),
-            height: height.0,
-            interim: is_interim(&request, &header).then_some(true),
-            truncated_before: (!has_start && first > Height(1)).then_some(first.0),
-        })
-    }
-
     pub(crate) async fn read_log(
         &self,
         key: &MemberKey,
@@ -266,76 +222,6 @@ fn accounts_named(operation: &Operation) -> Vec<AccountId> {
         return Vec::from_iter(admin.account());
     }
     operation.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).collect()
-}
-
-/// Whether a statement's cursor or its period reaches past the block of `header`.
-fn goes_beyond(request: &pb::GetStatementRequest, header: &Header) -> bool {
-    request.cursor.map(|it| it.height).max(request.from_height) > Some(header.height.0)
-        || request.from_time_us > Some(header.time.0)
-        || is_interim(request, header)
-}
-
-/// Whether a block after `header` can still change a statement's entries or balances. A period that names
-/// no end runs up to `header`, so only a start in the future leaves it open.
-fn is_interim(request: &pb::GetStatementRequest, header: &Header) -> bool {
-    match (request.to_height, request.to_time_us) {
-        (None, None) => request.from_time_us > Some(header.time.0),
-        (height, time) => {
-            height.is_none_or(|end| end > header.height.0)
-                && time.is_none_or(|end| end > header.time.0)
-        }
-    }
-}
-
-/// The first place and the last height that satisfy all of a statement's bounds.
-fn period(
-    history: &History,
-    request: &pb::GetStatementRequest,
-    newest: Height,
-) -> Result<(Place, Height), Unavailable> {
-    // The history may have grown past `newest` since the state was looked at.
-    let first_at = |time| Ok(history.height_at_reaching_back(Timestamp(time))?.min(newest.next()));
-    let at = |time: Option<u64>| time.map(first_at).transpose();
-    let start_of = |height| Place { height, index: 0 };
-    let from = request.from_height.map(Height).map(start_of).max(request.cursor.map(place_of));
-    // A time that lies before that place does not count, and so need not be within the history.
-    let is_earlier = |time| {
-        let height = from.map(|from| from.height.min(newest));
-        let header = height.and_then(|it| history.holding(it).ok()?.0.header(it).ok());
-        header.is_some_and(|header| Timestamp(time) <= header.time)
-    };
-    let from = from.max(at(request.from_time_us.filter(|time| !is_earlier(*time)))?.map(start_of));
-    let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
-    let through = ends.into_iter().flatten().fold(newest, Height::min);
-    // A period that ends past retention must fail as too old, and not start at a later balance.
-    let earliest = history.earliest().min(through.max(Height(1)));
-    Ok((from.unwrap_or(start_of(earliest)), through))
-}
-
-fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEntry {
-    let StatementEntry { place, time, movement, balance, details_unknown } = entry;
-    let (counterparty, change) = if movement.to == account {
-        (movement.from, 0i64.saturating_add_unsigned(movement.amount.0))
-    } else {
-        (
-            Some(movement.to).filter(|to| *to != AccountId::NONE),
-            0i64.saturating_sub_unsigned(movement.amount.0),
-        )
-    };
-    pb::StatementEntry {
-        height: place.height.0,
-        index: place.index,
-        leg: movement.leg.into(),
-        time_us: time.0,
-        counterparty: counterparty.map(|account| account.0),
-        change,
-        balance: balance.0,
-        reference: movement.reference.map(String::from).unwrap_or_default(),
-        payment_id: movement.payment_id.map(|id| id.to_string()),
-        returns: movement.returns.map(Into::into),
-        details: movement.details.map(Into::into),
-        details_unknown: details_unknown.then_some(true),
-    }
 }
 
 /// The time from which a block's holds count. Under the first rules, the block gave that after its own time.

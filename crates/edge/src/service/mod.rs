@@ -15,6 +15,8 @@
 //! listings  members, and a member's accounts, holds and offers
 //! days      statements and trial balances of business days
 //! history   reads of the final history
+//! statement  an account's statement
+//! readers   the threads that read the history, at which members take turns
 //! feed      the history as it grows
 //! live feeds  the thread that reads their pages, and the task that wakes them for events
 //! event queue  the events that wait for a feed which a lane serves
@@ -43,8 +45,10 @@ mod live_feeds;
 mod notices;
 mod payments;
 mod present;
+mod readers;
 mod roster;
 mod state;
+mod statement;
 mod status;
 mod stream_watcher;
 mod submit;
@@ -67,6 +71,7 @@ use self::{
     balances::Rewinds,
     keys::{Against, KeyChecker},
     live_feeds::LiveFeeds,
+    readers::Readers,
     stream_watcher::{KeysInUse, StreamWatcher},
 };
 use crate::{admission::Permit, gateway::Gateway};
@@ -78,6 +83,11 @@ pub(crate) const BATCH_BYTES_MAX: usize = 512 << 10;
 /// The largest body of any other call. It may be read before the key is checked.
 pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
 
+/// Few, so that reads cannot starve the pipeline of cores.
+const HISTORY_THREADS_MAX: usize = 4;
+/// Reads from the archive mostly wait for it, so they have threads of their own, and more.
+const ARCHIVE_THREADS_MAX: usize = 16;
+
 /// The public API of one replica.
 pub struct Service {
     gateway: Gateway,
@@ -85,6 +95,8 @@ pub struct Service {
     stream_watcher: Arc<StreamWatcher>,
     live_feeds: Arc<LiveFeeds>,
     rewinds: Arc<Rewinds>,
+    readers: Readers,
+    archive_readers: Readers,
     local_checks: KeyChecker,
     current_checks: KeyChecker,
     budgets: Arc<Budgets>,
@@ -99,6 +111,8 @@ impl Service {
             live_feeds: LiveFeeds::start(&gateway, stream_watcher.clone()),
             stream_watcher,
             rewinds: Rewinds::start(),
+            readers: Readers::new("reads", HISTORY_THREADS_MAX),
+            archive_readers: Readers::new("archive-reads", ARCHIVE_THREADS_MAX),
             local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
             current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),
             gateway,

@@ -27,7 +27,7 @@ impl Service {
             token,
             with_notices,
         } = request;
-        let height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
+        let mut height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
         let id = payment_id.as_deref().map(kestrel_api::payment_id).transpose()?;
         if id.is_some() != reference.is_empty() || reference.len() > TEXT_BYTES_MAX {
             return Err(Invalid(
@@ -45,12 +45,14 @@ impl Service {
         };
         let mut since = since.unwrap_or(Height(0));
         // A time from before the floor may still lie within the outline.
-        let has_outline = self.gateway.history().earliest() < self.gateway.history().oldest();
-        if let Some(time) = since_time_us.filter(|_| since == Height(0) && has_outline) {
+        if let Some(time) = since_time_us.filter(|_| since == Height(0) && self.has_outline()) {
             let first = move |it: &History| Ok(it.height_at_reaching_back(Timestamp(time)).ok());
             since = self.look_up(key, height, first).await?.map_or(since, Height::previous);
         }
-        let (height, wanted) = (height.max(since), start_of(since.next()));
+        if since > height {
+            height = self.view_from(key, Some(since.0), |view| Ok(view.height())).await?;
+        }
+        let wanted = start_of(since.next());
         // Only a first page may pass over what is past retention, since only it says so.
         let first_retained = || wanted.max(start_of(self.gateway.history().earliest()));
         let mut from = cursor.map_or_else(first_retained, |it| place_of(it).max(wanted));
@@ -60,7 +62,7 @@ impl Service {
         let mut page = Feed::empty(from);
         while !cut_if_full(&mut page) && page.more {
             let (reference, next) = (reference.clone(), page.next);
-            let part = self.look_up(key, height, move |history| {
+            let part = self.look_back(key, (next.height, height), move |history| {
                 let name = id.map_or(PaymentName::Reference(&reference), PaymentName::Id);
                 history.find_payments_reaching_back(PaymentQuery {
                     reader,
@@ -82,6 +84,8 @@ impl Service {
                 }
                 part => part?,
             };
+            // The key was good at `height`, and may have been revoked since.
+            part.end_at(height);
             if with_notices != Some(true) {
                 notices::leave_out(&mut part);
             }

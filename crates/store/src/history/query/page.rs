@@ -110,6 +110,13 @@ impl Feed {
     pub fn empty(next: Place) -> Self {
         Self { entries: Vec::new(), events: Vec::new(), closes: Vec::new(), next, more: true }
     }
+
+    /// Makes it the last page if it reaches past the block `through`, and leaves out all that lies above.
+    pub fn end_at(&mut self, through: Height) {
+        self.entries.retain(|it| it.place.height <= through);
+        self.events.retain(|it| it.height <= through);
+        self.more &= self.next.height <= through;
+    }
 }
 
 impl FeedQuery {

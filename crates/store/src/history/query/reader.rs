@@ -6,7 +6,12 @@ use kestrel_types::{
     Credential, Executed, FinalBlock, Finality, Header, Height, Receipt, ReceiptTree, Timestamp,
 };
 
-use super::{by_member::FeedBlock, cache::Decoded, page::FeedQuery, visit::Visit};
+use super::{
+    by_member::FeedBlock,
+    cache::Decoded,
+    page::FeedQuery,
+    visit::{PAGE_COST_MAX, Visit},
+};
 use crate::{
     Disk,
     history::{
@@ -239,6 +244,7 @@ impl<D: Disk> Mentions<'_, D> {
     pub(in crate::history) fn is_page_spent(&self) -> bool {
         let scanned = self.requests + SEGMENT_REQUESTS * self.segments.saturating_sub(1);
         scanned >= self.visit.shared.options.page_scan_requests_max
+            || self.visit.page_cost() >= PAGE_COST_MAX
     }
 
     fn next_height(&mut self) -> Result<Option<Height>, Unavailable> {

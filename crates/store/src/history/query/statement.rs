@@ -6,15 +6,15 @@ use kestrel_types::{AccountId, Balance, Details, Height, Place, Timestamp};
 use super::{
     cache::{Decoded, Recorded},
     find::Finder,
+    visit::PAGE_COST_MAX,
 };
 use crate::{
     Disk,
     history::{HistoryReader, Movement, Unavailable, index::mentions::Key},
 };
 
-/// A page ends once it holds this many bytes of details, or once the search for them has read this many.
+/// A page ends once it holds this many bytes of details.
 const PAGE_DETAILS_BYTES: usize = 256 << 10;
-const PAGE_SEARCH_BYTES: usize = 32 << 20;
 
 /// Asks for one page of a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +73,8 @@ struct DetailsSearch<'a, D: Disk> {
 
 impl<D: Disk> DetailsSearch<'_, D> {
     fn is_spent(&self) -> bool {
-        self.found_bytes >= PAGE_DETAILS_BYTES || self.finder.cost() >= PAGE_SEARCH_BYTES
+        self.found_bytes >= PAGE_DETAILS_BYTES
+            || self.finder.cost().max(self.finder.visit.page_cost()) >= PAGE_COST_MAX
     }
 
     /// The details of what a request has paid. `None` if they are unknown.
@@ -94,6 +95,13 @@ impl<D: Disk> DetailsSearch<'_, D> {
 }
 
 impl Statement {
+    /// Whether it holds as much as a page of `limit` entries may. Otherwise it has ended for its cost, or is the last.
+    pub fn is_full(&self, limit: usize) -> bool {
+        let details = self.entries.iter().flat_map(|it| &it.movement.details);
+        self.entries.len() >= limit
+            || details.map(|it| it.len()).sum::<usize>() >= PAGE_DETAILS_BYTES
+    }
+
     fn starting_at(balance: Balance) -> Self {
         Self { opening: balance, closing: balance, ..Self::default() }
     }

@@ -30,6 +30,10 @@ use crate::{
 
 /// What one read counts for besides its bytes, since the disk fetches at least this much.
 const READ_BYTES: usize = 4096;
+/// What fetching a block from the archive counts for besides its bytes. A bucket takes tens of milliseconds.
+const FETCH_BYTES: usize = 256 << 10;
+/// A page ends with the block that brings it to this [cost](Visit::page_cost), which takes some milliseconds.
+pub(super) const PAGE_COST_MAX: usize = 4 << 20;
 /// Large blocks gain little from being fetched early, and a page may end before it needs them.
 const PREFETCH_BYTES_MAX: u64 = 512 << 10;
 /// For so many blocks it is remembered how often they were skimmed.
@@ -47,6 +51,8 @@ pub(in crate::history) struct Visit<'a, D: Disk> {
     ids: BTreeMap<Serial, Cursor<Posting>>,
     /// What it last found in one, so that a walk through a segment reads the postings once.
     id_blocks: Option<IdBlocks>,
+    /// What its blocks have cost, in bytes read.
+    blocks_cost: usize,
 }
 
 /// The blocks of one segment, from a height on, that have one of these postings.
@@ -102,12 +108,18 @@ impl<'a, D: Disk> Visit<'a, D> {
             postings: BTreeMap::new(),
             ids: BTreeMap::new(),
             id_blocks: None,
+            blocks_cost: 0,
         }
     }
 
     /// The work that it has done, in bytes read.
     pub(in crate::history) fn cost(&self) -> usize {
         self.files.cost
+    }
+
+    /// Likewise, with the blocks themselves.
+    pub(in crate::history) fn page_cost(&self) -> usize {
+        self.files.cost + self.blocks_cost
     }
 
     /// The first height from `from` on at which no skip index rules out a mention of `key`, or
@@ -389,7 +401,9 @@ impl<'a, D: Disk> Visit<'a, D> {
         &mut self,
         height: Height,
     ) -> Result<StoredBlock, Unavailable> {
-        self.shared.whole(self.on_disk(height)?)
+        let block = self.shared.whole(self.on_disk(height)?)?;
+        self.blocks_cost += block.size() + self.shared.source.get().map_or(0, |_| FETCH_BYTES);
+        Ok(block)
     }
 
     /// Of an outline's block this is little more than the header.
