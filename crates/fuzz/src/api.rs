@@ -1,19 +1,23 @@
 //! Calls to the public API, over HTTP and gRPC, and the file that configures its replica.
 //!
 //! The calls go to a real replica that is a cluster by itself. It keeps what earlier inputs did to
-//! it, so an input that fails may need those to fail again. The streams `Submit` and `Feed` need the client port, and so
-//! are not among the calls.
+//! it, so an input that fails may need those to fail again. The streams `Submit` and `Feed` are in [`crate::port`].
 
-use std::{env, fs, path::PathBuf, sync::LazyLock, time::Duration};
+use std::{
+    env, fs,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::LazyLock,
+    time::Duration,
+};
 
 use axum::{
-    Router,
     body::{Body, Bytes, to_bytes},
     http::{Request, StatusCode, header::CONTENT_TYPE, response::Parts},
 };
 use kestrel_api::{json, pb};
 use kestrel_model::key;
-use kestrel_server::{Authority, Config, write_secret};
+use kestrel_server::{Authority, Config, Embedded, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{ClusterId, KeyId, MemberId, ReplicaId, SigningKey};
 use prost::Message;
@@ -26,7 +30,17 @@ const SIGNING_KEY: [u8; 32] = [1; 32];
 /// The id of the operator's key that signs the recording's last batch.
 const SIGNER: u8 = 5;
 
-static API: LazyLock<(Runtime, Router)> = LazyLock::new(|| start().expect("a replica starts"));
+static API: LazyLock<Replica> = LazyLock::new(|| Replica::start("api").expect("a replica starts"));
+
+/// A cluster by itself, in this process.
+pub(crate) struct Replica {
+    pub(crate) runtime: Runtime,
+    pub(crate) embedded: Embedded,
+    /// Of its client port.
+    pub(crate) address: SocketAddr,
+    /// The certificate of the cluster's authority.
+    pub(crate) authority: String,
+}
 
 fn settings() -> String {
     let public_key = hex::encode(SigningKey::from_bytes(&SIGNING_KEY).verifying_key());
@@ -53,26 +67,35 @@ fn scratch(name: &str) -> PathBuf {
     env::current_exe().expect("it is running").with_extension(name)
 }
 
-fn start() -> anyhow::Result<(Runtime, Router)> {
-    let home = scratch("replica");
-    _ = fs::remove_dir_all(&home);
-    kestrel_node::save_snapshot(&RealDisk::new(&home)?, "genesis", &genesis().checkpoint(), None)?;
-    let authority = Authority::generate(ClusterId::default())?;
-    let public_key = SigningKey::from_bytes(&SIGNING_KEY).verifying_key();
-    let issued = authority.issue_sealed(ReplicaId(0), &public_key, Vec::new(), 10)?;
-    for (name, text) in [
-        ("replica.toml", settings()),
-        ("signing.key", hex::encode(SIGNING_KEY)),
-        ("ca.pem", authority.credentials()?.certificate),
-        ("tls.pem", issued.certificate),
-        ("tls.key", issued.key),
-    ] {
-        write_secret(&home.join(name), &text)?;
+impl Replica {
+    pub(crate) fn start(name: &str) -> anyhow::Result<Self> {
+        let home = scratch(name);
+        _ = fs::remove_dir_all(&home);
+        kestrel_node::save_snapshot(
+            &RealDisk::new(&home)?,
+            "genesis",
+            &genesis().checkpoint(),
+            None,
+        )?;
+        let authority = Authority::generate(ClusterId::default())?;
+        let public_key = SigningKey::from_bytes(&SIGNING_KEY).verifying_key();
+        let issued = authority.issue_sealed(ReplicaId(0), &public_key, Vec::new(), 10)?;
+        for (name, text) in [
+            ("replica.toml", settings()),
+            ("signing.key", hex::encode(SIGNING_KEY)),
+            ("ca.pem", authority.credentials()?.certificate),
+            ("tls.pem", issued.certificate),
+            ("tls.key", issued.key),
+        ] {
+            write_secret(&home.join(name), &text)?;
+        }
+        let config = Config::load(&home.join("replica.toml"), &[])?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let address = socket.local_addr()?;
+        let embedded = kestrel_server::embed(&config, socket)?;
+        Ok(Self { runtime, embedded, address, authority: authority.credentials()?.certificate })
     }
-    let config = Config::load(&home.join("replica.toml"), &[])?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let routes = runtime.block_on(kestrel_server::embed(&config))?;
-    Ok((runtime, routes))
 }
 
 /// The caller, the method and the target on one line, then the body. The caller is a member, or [`SIGNER`].
@@ -99,12 +122,12 @@ fn request(bytes: &[u8]) -> Option<Request<Body>> {
 
 /// The response, unless the input is no request, or one that waits for news.
 fn exchange(bytes: &[u8]) -> Option<(Parts, Bytes)> {
-    let (request, (runtime, routes)) = (request(bytes)?, &*API);
+    let (request, Replica { runtime, embedded, .. }) = (request(bytes)?, &*API);
     let path = request.uri().path().to_lowercase();
     let may_wait = path.ends_with("feed") || path.ends_with("watch");
     let time_limit = if may_wait { Duration::from_millis(2) } else { Duration::from_secs(60) };
     let exchange = async {
-        let Ok(response) = routes.clone().oneshot(request).await;
+        let Ok(response) = embedded.routes.clone().oneshot(request).await;
         let (head, body) = response.into_parts();
         (head, to_bytes(body, usize::MAX).await.expect("a body is whole"))
     };

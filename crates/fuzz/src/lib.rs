@@ -11,9 +11,11 @@ mod backup;
 mod client;
 mod datagram;
 mod disk;
+mod files;
 mod host;
 mod link;
 mod peer;
+mod port;
 mod recording;
 
 use kestrel_ed25519::differential;
@@ -29,7 +31,7 @@ pub struct Target {
 }
 
 /// Every way in.
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 19] = [
     Target { name: "link", run: link::read, seeds: link::links },
     Target { name: "datagram", run: datagram::receive, seeds: datagram::conversations },
     Target { name: "envelope", run: peer::envelope, seeds: peer::envelopes },
@@ -40,9 +42,13 @@ pub const TARGETS: [Target; 15] = [
     Target { name: "disk", run: disk::boot, seeds: disk::files },
     Target { name: "backup", run: backup::audit, seeds: backup::files },
     Target { name: "api", run: api::call, seeds: api::calls },
+    Target { name: "port", run: port::converse, seeds: port::conversations },
     Target { name: "submit", run: client::submit, seeds: client::submissions },
     Target { name: "response", run: client::response, seeds: client::responses },
     Target { name: "text", run: client::text, seeds: client::texts },
+    Target { name: "iso20022", run: files::iso20022, seeds: files::messages },
+    Target { name: "csv", run: files::csv, seeds: files::tables },
+    Target { name: "json", run: files::json, seeds: files::instructions },
     Target { name: "config", run: api::config, seeds: api::configs },
     Target { name: "ed25519", run: differential::run, seeds: differential::seeds },
 ];

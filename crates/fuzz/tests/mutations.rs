@@ -1,5 +1,7 @@
 //! Every target, on seeded mutations of its seeds. It is no match for `fuzz/`, but runs everywhere.
 
+use std::sync::RwLock;
+
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -22,6 +24,9 @@ fn mutate(bytes: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
 }
 
 fn survives(name: &str, rounds: u64) {
+    // `port` watches the whole process's memory and panics, so it runs alone.
+    static PROCESS: RwLock<()> = RwLock::new(());
+    let _turn = if name == "port" { Ok(PROCESS.write()) } else { Err(PROCESS.read()) };
     let target = kestrel_fuzz::target(name);
     let seeds = (target.seeds)();
     seeds.iter().for_each(|seed| (target.run)(seed));
@@ -56,9 +61,13 @@ targets! {
     disk: 5_000,
     backup: 3_000,
     api: 5_000,
+    port: 1_500,
     submit: 20_000,
     response: 100_000,
     text: 50_000,
+    iso20022: 20_000,
+    csv: 20_000,
+    json: 20_000,
     config: 5_000,
     ed25519: 1_000,
 }

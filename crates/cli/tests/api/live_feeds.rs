@@ -1,10 +1,13 @@
 //! Streams of events, which a lane serves while they keep up, and the history whenever they do not.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use kestrel_api::{ProblemCode, pb};
-use kestrel_lab::cluster::{Cluster, Spec};
+use kestrel_lab::cluster::{Cluster, Spec, TIMEOUT};
 use kestrel_types::*;
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 use tonic::Streaming;
 
 use crate::caller::*;
@@ -46,9 +49,17 @@ async fn offer(payer: &Caller, to: u64, first: u64, count: u64) {
         ..Default::default()
     });
     let (sender, mut responses) = payer.submit().await.unwrap();
-    sender.send(pb::SubmitRequest::default()).await.unwrap();
-    // The pong brings credit.
-    next(&mut responses).await.unwrap();
+    // The credit of a gateway that has just started, or whose machine is busy, takes a moment to grow.
+    let credited = async {
+        loop {
+            sender.send(pb::SubmitRequest::default()).await.unwrap();
+            if u64::from(next(&mut responses).await.unwrap().unwrap().credit) >= count {
+                break;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, credited).await.expect("the credit covers the message");
     sender.send(pb::SubmitRequest { batches: batches.collect(), ping: 0 }).await.unwrap();
     drop(sender);
     let mut settled = 0;

@@ -7,7 +7,7 @@ use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MA
 use roxmltree::Document;
 
 use super::{
-    check_sum,
+    check_sum, cost,
     details::Shared,
     earliest_time,
     element::{Element, Result},
@@ -71,12 +71,16 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     }
     let (mut xml, enveloped) = (text.trim_start(), OnceCell::new());
     let blank_lines = text[..text.len() - xml.len()].matches('\n').map(|_| 0);
-    let document = Document::parse(xml)
-        .or_else(|why| {
-            xml = enveloped.get_or_init(|| envelop(xml)).as_deref().ok_or(why)?;
-            Document::parse(xml)
-        })
-        .map_err(|why| FileError::Whole(format!("the XML is malformed: {why}")))?;
+    cost::check_tags(xml)?;
+    let mut parsed = Document::parse(xml);
+    if parsed.is_err()
+        && let Some(whole) = enveloped.get_or_init(|| envelop(xml))
+    {
+        cost::check_tags(whole)?;
+        (xml, parsed) = (whole, Document::parse(whole));
+    }
+    let document =
+        parsed.map_err(|why| FileError::Whole(format!("the XML is malformed: {why}")))?;
     let line_ends = &Vec::from_iter(blank_lines.chain(memchr::memchr_iter(b'\n', xml.as_bytes())));
     let mut messages =
         document.descendants().map(|node| Element { node, line_ends }).filter_map(|element| {
@@ -101,6 +105,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     let header = message.require(&[header])?;
     let message_id = header.text_at(&[id])?.ok_or_else(|| header.lacks(&[id]))?;
     check_supported(header, Element { node: document.root(), line_ends })?;
+    cost::check_shared(message)?;
     let new_name = terms.message_id.clone().filter(|it| !it.is_empty() && *it != message_id);
     let mut reader = Reader {
         directory,

@@ -1,5 +1,6 @@
 //! From bytes to a checked [`PaymentFile`].
 
+mod cost;
 mod details;
 mod element;
 mod iso20022;

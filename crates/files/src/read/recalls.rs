@@ -44,8 +44,9 @@ impl Reader<'_> {
     }
 
     pub(super) fn refusals(&self, message: Element<'_>) -> Result<Vec<Item>> {
+        let of_message = message.find(&["Sts", "Conf"])?;
         let refusal = |transaction: Element<'_>| {
-            let status = transaction.find(&["TxCxlSts"])?.or(message.find(&["Sts", "Conf"])?);
+            let status = transaction.find(&["TxCxlSts"])?.or(of_message);
             let status = status.ok_or_else(|| transaction.lacks(&["TxCxlSts"]))?;
             if status.text() != "RJCR" {
                 let text = status.text();

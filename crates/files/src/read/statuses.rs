@@ -1,5 +1,7 @@
 //! Which of a pacs.002's transactions are accepted or rejected, by their own statuses or by their groups'.
 
+use std::collections::HashMap;
+
 use super::element::{Element, Result};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -14,26 +16,27 @@ pub(super) type Answer<'a> = (Element<'a>, Option<Element<'a>>, Verdict);
 
 pub(super) fn read(message: Element<'_>) -> Result<Vec<Answer<'_>>> {
     message.all("TxInfAndSts").next().ok_or_else(|| message.lacks(&["TxInfAndSts"]))?;
-    let mut groups = Vec::new();
+    let (mut groups, mut positions) = (Vec::new(), HashMap::new());
     for group in message.all("OrgnlGrpInfAndSts") {
         check_subject(group)?;
-        groups.push((group, group.text_at(&["OrgnlMsgId"])?, Vec::new()));
+        positions.entry(group.text_at(&["OrgnlMsgId"])?).or_insert(groups.len());
+        groups.push((group, Vec::new()));
     }
     let mut answers = Vec::new();
     for transaction in message.all("TxInfAndSts") {
         check_is_of_transfer(transaction)?;
         let at = match transaction.text_at(&["OrgnlGrpInf", "OrgnlMsgId"])? {
             None => (groups.len() == 1).then_some(0),
-            name => groups.iter().position(|(_, of_group, _)| *of_group == name),
+            name => positions.get(&name).copied(),
         };
         let group = at.map(|at| groups[at].0);
         let of_group = group.map(|it| it.find(&["GrpSts"])).transpose()?.flatten();
         let status = transaction.find(&["TxSts"])?.or(of_group);
         let verdict = verdict(status.ok_or_else(|| transaction.lacks(&["TxSts"]))?)?;
-        at.into_iter().for_each(|at| groups[at].2.push(verdict));
+        at.into_iter().for_each(|at| groups[at].1.push(verdict));
         answers.push((transaction, group, verdict));
     }
-    groups.iter().try_for_each(|(group, _, listed)| check_group(*group, listed))?;
+    groups.iter().try_for_each(|(group, listed)| check_group(*group, listed))?;
     Ok(answers)
 }
 

@@ -145,6 +145,11 @@ impl Budgets {
         self.held_by(Holder::Member(id), id)
     }
 
+    /// The memory that is leased to all payers together.
+    pub fn leased_bytes(&self) -> usize {
+        self.strangers.held_bytes.load(Relaxed) + self.members_bytes.load(Relaxed)
+    }
+
     /// The budget that pays for the connections of a good key.
     fn of_key(&self, key: Identity) -> Arc<MemberBudget> {
         self.held_by(key.into(), key.member)
