@@ -306,3 +306,19 @@ fn give_back<T>(streams: &mut Vec<Lent<T>>) {
         _ = task.send((stream, exit.expect("it has one")));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_ends_with_the_stream_that_spends_it() {
+        for (dear, served, stop) in [(0, 1, Some(1)), (2, 3, Some(3)), (4, 5, None), (9, 5, None)] {
+            let mut visits = [0; 5];
+            let mut positions = 0..;
+            let visit = |count: &mut usize| (*count += 1, positions.next() == Some(dear)).1;
+            assert_eq!(until_spent(&mut visits, visit), stop);
+            assert_eq!(visits.iter().sum::<usize>(), served);
+        }
+    }
+}
