@@ -1,5 +1,5 @@
 # Verdict: holds (found)
-"""A hub passes on a file of 16 MiB, whose 21 elements have 65,000 attributes each. It gets no answer within its timeout,
+"""A hub passes on a file of 16 MiB, whose 21 elements have 65,000 attributes each. It gets no answer in time,
 and so sends the same bytes again, as the manual says, four times in all. It then sends a plain payment.
 
 Promised (docs/connector.md): a message may have 16 MiB, bad input gets 400, and "503, or nothing" means "Send the same
@@ -29,4 +29,4 @@ plain |= {"debtor": {"account": "101"}, "creditor": {"account": "201"}}
 begun = time.time()
 while (code := hub.send(plain)[0]) == 503 and time.time() < begun + 20:
     time.sleep(5)
-verdict(code != 200 and f"20 s after the file's last sender has left, the connector still answers a payment with {code}")
+verdict(code != 200 and f"20 s after the file's last sender has left, the connector answers a payment with {code}")
