@@ -1,9 +1,10 @@
 # Verdict: holds (found)
-"""The floor rises, as the archiver has it do each minute, just after a full backup has fixed its last block and while it
-copies its first pages. The backup succeeds and calls itself whole. The cluster is then lost, and the backup is restored.
+"""The floor rises, as the archiver has it do each minute, just after a full backup has fixed its last block and while
+it copies its first pages. The backup succeeds and calls itself whole. The cluster is then lost, and the backup is
+restored.
 
-Promised (backup.md): a backup has the newest snapshot and the history, and only a `--recent` one or a lone increment needs
-`--shorten-history`. With --control the floor rises just before the backup begins.
+Promised (backup.md): a backup has the newest snapshot and the history, and only a `--recent` one or a lone increment
+needs `--shorten-history`. With --control the floor rises just before the backup begins.
 """
 
 import json
@@ -21,7 +22,7 @@ floor = site.newest_height() * 3 // 4
 if IS_CONTROL:
     site.raise_floor(floor)
 backup = site.spawn("backup --out backup --json")
-# It writes this file once it has its last header. The pause stands for the time that a large history's first pages take.
+# It writes this file once it has its last header. The pause stands for the first pages of a large history.
 until("the backup's end", (site.home / "backup/blocks").exists, pause_s=0.0005)
 backup.send_signal(signal.SIGSTOP)
 if not IS_CONTROL:

@@ -1,7 +1,7 @@
 # Verdict: holds (found)
-"""One of five replicas is stopped for a night, and its machine stays up. Its monotonic clock gains 20 parts in a million,
-a tenth of what a sound one may, and every wall clock is right. Two peers reboot in turn meanwhile. In the morning the
-other two crash, and the stopped replica is started.
+"""One of five replicas is stopped for a night, and its machine stays up. Its monotonic clock gains 20 parts in a
+million, a tenth of what a sound one may, and every wall clock is right. Two peers reboot in turn meanwhile. In the
+morning the other two crash, and the stopped replica is started.
 
 Promised (docs/guarantees.md): any minority may crash, and any majority of processes can restart and serve. Of peers
 that have rebooted, the table of stalls lists only the case in which a wall clock "is wrong by half a second".

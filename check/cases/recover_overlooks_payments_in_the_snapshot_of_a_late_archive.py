@@ -1,6 +1,7 @@
 # Verdict: holds (found)
-"""Replica 0 is down while payments settle. The floor is raised over a backup, and an archiver is then started, which begins at
-the floor. No member pays meanwhile. The other two disks are lost, and the operator recovers, naming the archive.
+"""Replica 0 is down while payments settle. The floor is raised over a backup, and an archiver is then started, which
+begins at the floor. No member pays meanwhile. The other two disks are lost, and the operator recovers, naming the
+archive.
 
 Promised (runbooks.md): `recover` reports that "the archive holds more", and gives that up only with --without-archive.
 With --control the floor is not raised, so the archive has the payments' blocks too.
@@ -48,4 +49,7 @@ print(said)
 if "MORE THAN THIS RECOVERY" in said:
     verdict("")
 desk.recover("--archive", "archive")
-verdict(desk.gained(201) != 777 and "recover read the archive, reported nothing, and dropped 111 payments that it could restore")
+verdict(
+    desk.gained(201) != 777
+    and "recover read the archive, reported nothing, and dropped 111 payments that it could restore"
+)

@@ -56,4 +56,6 @@ own = f'--config {site.dir}/replica-{RESTORED}/replica.toml --set witness_dir="{
 is_taken = site.attempt(f"vouch {own}")[0] == 0
 found = site.balance(WITNESS) if is_taken and site.ready(RESTORED, WITNESS, seconds=15) else acknowledged
 print(f"the balance was {acknowledged}, and is {found}")
-verdict(found != acknowledged and "a replica with proof of its old disk took a vouch, and an acknowledged payment is lost")
+verdict(
+    found != acknowledged and "a replica with proof of its old disk took a vouch, and an acknowledged payment is lost"
+)

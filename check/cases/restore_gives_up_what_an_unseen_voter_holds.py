@@ -2,8 +2,8 @@
 """The voters hold a payment that came after the backup, and are stopped, as the guide's first step says. The operator
 restores the backup on a machine that has only the profile and a key.
 
-Promised (docs/backup.md): a restore gives up no later request unless it is told to. It must refuse until each voter's disk
-has been compared or named as lost.
+Promised (docs/backup.md): a restore gives up no later request unless it is told to. It must refuse until each voter's
+disk has been compared or named as lost.
 """
 
 import shutil

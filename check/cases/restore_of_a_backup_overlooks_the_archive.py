@@ -28,6 +28,8 @@ if code:
     # An archive that cannot be restored must not bar the backup.
     for snapshot in (site.home / "archive/snapshots").iterdir():
         snapshot.unlink()
-    assert "may hold later requests" in site.run(last_resort := "restore before --dir last --replicas 1 --lost 0", exits=1)
+    assert "may hold later requests" in site.run(
+        last_resort := "restore before --dir last --replicas 1 --lost 0", exits=1
+    )
     site.run(f"{last_resort} --give-up-after {end}")
 verdict(code == 0 and not IS_CONTROL and "the restore gave up a payment that the listed archive holds")

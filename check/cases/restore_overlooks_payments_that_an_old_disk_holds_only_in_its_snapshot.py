@@ -1,7 +1,8 @@
 # Verdict: holds (found)
-"""Monday's backup is taken, and payments settle. The disks fill, so the operator takes another backup and raises the floor
-over it, as the runbook says. A replica is rebuilt, and no member pays meanwhile. Then the two other disks are lost, with the
-second backup, and the operator restores Monday's. The rebuilt disk lies beside the profile, and has the payments in its state.
+"""Monday's backup is taken, and payments settle. The disks fill, so the operator takes another backup and raises the
+floor over it, as the runbook says. A replica is rebuilt, and no member pays meanwhile. Then the two other disks are
+lost, with the second backup, and the operator restores Monday's. The rebuilt disk lies beside the profile, and has the
+payments in its state.
 
 Promised (backup.md): `restore` refuses if an old disk beside the profile holds later requests, and only --give-up-after
 overrides that. With --control the floor is not raised.
@@ -58,4 +59,7 @@ desk.reboot(0, 1, 2)
 desk.dir, desk.keys = desk.home / "new", desk.home / "new/keys"
 desk.found(is_restored=True)
 claim = next(it for it in said.splitlines() if it.startswith("No later request"))
-verdict(desk.gained(201) != 777 and f"restore exits with 0 and drops 111 acknowledged payments that the disk has. It says: {claim}")
+verdict(
+    desk.gained(201) != 777
+    and f"restore exits with 0 and drops 111 acknowledged payments that the disk has. It says: {claim}"
+)

@@ -1,10 +1,10 @@
 # Verdict: holds (found)
-"""A backup is taken, and payments are then acknowledged. One follower has logged them, but is behind with their execution,
-when all three stop. The other two disks are lost. The survivor runs again on its own machine, so its disk is not beside the
-profile. The operator restores the backup.
+"""A backup is taken, and payments are then acknowledged. One follower has logged them, but is behind with their
+execution, when all three stop. The other two disks are lost. The survivor runs again on its own machine, so its disk is
+not beside the profile. The operator restores the backup.
 
-Promised (backup.md): `restore` refuses if "a running replica holds later requests, or cannot be read". With --control the
-follower has kept up. Either way `recover` then shows that the survivor held every payment.
+Promised (backup.md): `restore` refuses if "a running replica holds later requests, or cannot be read". With --control
+the follower has kept up. Either way `recover` then shows that the survivor held every payment.
 """
 
 from known_kit import IS_CONTROL, Site, transfer, until, verdict
@@ -19,7 +19,9 @@ site.start(slow, host="b", sets=[] if IS_CONTROL else ["execution.slowdown_ns=40
 assert site.ready(slow) and all(site.balance(i) for i in range(3))
 site.run("backup --out backup")
 
-requests = [{"seq": str(seq), "transfer": transfer(101, 201, 1, reference="after-the-backup")} for seq in range(1, 1001)]
+requests = [
+    {"seq": str(seq), "transfer": transfer(101, 201, 1, reference="after-the-backup")} for seq in range(1, 1001)
+]
 answer = site.api(lost[0], "/v1/batches", {"client": "77", "requests": requests})
 assert str(answer).count("'settled'") == 1000, answer
 until("the log", lambda: any(b"after-the-backup" in it.read_bytes() for it in site.data(slow, "b").glob("log-*")))
@@ -36,4 +38,6 @@ site.start(*lost, host="c")
 site.recover()
 assert site.gained(201) == 1000
 claim = [it for it in said.splitlines() if it.startswith("No later request")]
-verdict(code == 0 and f"restore exits with 0 and drops 1,000 acknowledged payments that `recover` keeps. It says: {claim}")
+verdict(
+    code == 0 and f"restore exits with 0 and drops 1,000 acknowledged payments that `recover` keeps. It says: {claim}"
+)

@@ -1,12 +1,13 @@
 # Verdict: holds (found)
 """Two of seven virtual machines are restored with their memory, and meet three peers that have rebooted in turn since
-they last met, and have missed a payment. The other two are down. Every wall clock is right throughout, and nobody vouches.
+they last met, and have missed a payment. The other two are down. Every wall clock is right throughout, and nobody
+vouches.
 
 Promised (docs/guarantees.md): three machines may be restored with their memory. A restore goes unnoticed only if, "for
 each peer that the machine hears", it has lost under half a second, that peer's own clock has lost as much, or that peer
 has rebooted "and its wall clock is behind by just the lost time". None of that is true of the three.
-What happens: each restored machine takes the other as the witness of its clock. So it counts the rebooted peers, although
-their wall clocks and its own show the lost time, and the acknowledged payment is gone.
+What happens: each restored machine takes the other as the witness of its clock. So it counts the rebooted peers,
+although their wall clocks and its own show the lost time, and the acknowledged payment is gone.
 
 The machines are restored one after the other. The first is in doubt, as it should be, until the second ends that doubt,
 although the first accuses it. With --together both resume at once. With --control the second stays down.

@@ -14,10 +14,10 @@ The same rule compared boot dates within a fixed half second, so [a sound clock'
 A payment is lost only if a restored machine and one that was not restored count each other. So it is enough that a restored machine counts no peer outside the restored ones. It counts a peer that:
 
 1. has a reading of its clock from before, which shows no lost time; or
-2. has a new reading, and enough peers of the first kind to make a majority with it have since answered; or
-3. has a new reading that shows no lost time by that peer's wall clock and by its own, and so have a majority or, after a second, all rebooted peers in touch.
+2. has a new reading, and enough peers to make a majority with it have since borne out its clock: those of the first kind, or others whose wall clocks show no lost time, as its own must then; or
+3. has a new reading that shows no lost time by those wall clocks, and after a second so have all such peers in touch.
 
-Any reading that shows lost time stops all counting, until a majority contradicts it. The second case is sound because at most a minority is restored, so one of those witnesses was not.
+Any reading that shows lost time stops all counting, until such a majority contradicts it. The second case is sound because at most a minority is restored, so one of that majority was not.
 
 ## Options
 
@@ -25,8 +25,8 @@ Any reading that shows lost time stops all counting, until a majority contradict
 |---|---|
 | Believe no witness that is in doubt itself | Not built. Two machines that resume together are not in doubt when they first meet. |
 | Demand a majority only for the promotion | Not built. A restored pair would still move the saved boot date, after which the third case passes. |
-| Count witnesses and dated peers together towards the majority | Not built. Two restored witnesses and one wrong wall clock would outvote rebooted peers with right clocks. It would save one second in a bare majority. |
-| **A majority for both the promotion and the boot date** | Chosen. It adds no case. |
+| A majority of witnesses alone, beside the old majority of wall clocks | Built first. One wrong wall clock among three rebooted peers then needed three replicas to come back, where the guarantees say one. A test showed that. |
+| **One majority of both kinds, for the promotion and the boot date** | Chosen. An acquittal already counted so, and it deletes the case of the wall clocks' majority. To mislead it, a wall clock must be behind by just the lost time. |
 | Refuse an acquittal if the accuser's wall clock bears out its accusation | Not built. Both clocks of a machine come from one counter, so a real jump moves both, and one such machine would restart the other six. |
 | Allow for drift from the age of the boot date | Built first, on paper. A machine that has lost 5 s would then pass after waiting in doubt for 2.5 hours. |
 | **The same, leaving out time in doubt** | Chosen. The age is saved in a third frame of the clocks' file, which 0.4.0 does not read. |
@@ -37,8 +37,8 @@ Any reading that shows lost time stops all counting, until a majority contradict
 ## What it costs
 
 - With three replicas down, one rebooted peer and one wrong wall clock now stall the rest. Before, all three peers had to have rebooted. Three restored machines and a rebooted one with a right clock look just the same, so no safe rule avoids this.
-- With right clocks, such a bare majority counts the rebooted peer after one second, where it took one round trip.
-- Otherwise a rebooted peer counts after the round trip to the third nearest witness, and not to the nearest.
+- The replica whose own wall clock is wrong can be in doubt too, so such a stall may take two vouches.
+- A rebooted peer counts after the round trip to the third nearest peer, and not to the nearest.
 - A machine that was apart from every majority can hide a restore of 1.8 s for each hour of that. Peers' readings already conceded more.
 
 ## What is left

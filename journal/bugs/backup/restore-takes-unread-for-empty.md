@@ -8,6 +8,7 @@ In each of these, `restore` or `recover` exited with 0 and gave up acknowledged 
 
 - A stopped voter on another machine held them. The command only mentioned that voter.
 - A running replica held them in its log, and had not executed them. The command said that it had no later request.
+- An observer held them in its log, and had not executed them. `recover` did not mention it.
 - A rebuilt disk, or an archive that began late, held them only in its snapshot.
 
 ## Cause
@@ -17,6 +18,7 @@ The search asked whether it had seen a later request, and not whether it had see
 ## Fix
 
 A place counts as compared only if every block from the source's end to its own was read. A running replica that cannot be read is no longer excused by its final height.
+An observer tells the end of its log, and `recover` asks before it gives that up. It cannot keep those blocks, since the observer has no certificate for them.
 A voter of which nothing is found must be named with the new `--lost`, which excuses no disk or process that is found.
 
 `--give-up-after` alone would have done for an unseen voter, but every real restore would then need it, and it overrides the archive's evidence too.
@@ -24,7 +26,7 @@ A majority of compared disks does not excuse the rest, since one of them may hav
 
 ## Test
 
-`restore_gives_up_what_an_unseen_voter_holds.py`, `restore_overlooks_the_log_of_a_running_replica.py`, `restore_overlooks_payments_that_an_old_disk_holds_only_in_its_snapshot.py` and `recover_overlooks_payments_in_the_snapshot_of_a_late_archive.py`.
+`restore_gives_up_what_an_unseen_voter_holds.py`, `restore_overlooks_the_log_of_a_running_replica.py`, `restore_overlooks_a_running_replica_with_a_damaged_snapshot.py`, `recover_overlooks_the_log_of_an_observer.py`, `restore_overlooks_payments_that_an_old_disk_holds_only_in_its_snapshot.py` and `recover_overlooks_payments_in_the_snapshot_of_a_late_archive.py`.
 
 ## Cost
 

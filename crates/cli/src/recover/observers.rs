@@ -1,16 +1,31 @@
 //! What the observers and the released voters hold. It may be more than any voter's disk that is left.
 
 use futures_util::future::join_all;
+use kestrel_api::pb;
 use kestrel_client::{ReplicaProfile, ping_replica};
-use kestrel_types::{Height, ReplicaMap};
+use kestrel_types::{BlockId, Height, ReplicaMap, Term};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{CALL_TIMEOUT, Replicas, plan::Disk};
 use crate::{dropped::DroppedKeys, layout::Layout};
 
-/// How far each is final, or `None` if it does not answer.
-pub(super) struct Observed(ReplicaMap<Option<Height>>);
+/// What each holds, or `None` if it does not answer.
+pub(super) struct Observed(ReplicaMap<Option<Holding>>);
+
+#[derive(Clone, Copy)]
+struct Holding {
+    final_height: Height,
+    /// The last block of its log. An observer logs only blocks that the voters have made final.
+    logged: BlockId,
+}
+
+impl From<pb::PingResponse> for Holding {
+    fn from(it: pb::PingResponse) -> Self {
+        let logged = BlockId { term: Term(it.logged_term()), height: Height(it.logged_height()) };
+        Self { final_height: Height(it.final_height), logged }
+    }
+}
 
 impl Replicas {
     pub(super) async fn ask_observers(&self, layout: &Layout) -> Observed {
@@ -27,7 +42,7 @@ impl Replicas {
         let ask = async |id| {
             let answer =
                 timeout(CALL_TIMEOUT, ping_replica(&profile, self.certificate.as_deref(), id));
-            (id, answer.await.ok().and_then(Result::ok).map(|it| Height(it.final_height)))
+            (id, answer.await.ok().and_then(Result::ok).map(Holding::from))
         };
         let answers = join_all(profile.observers.ids().iter().map(ask)).await.into_iter();
         // The last handover also lists those that have been dropped since.
@@ -44,23 +59,34 @@ impl Replicas {
 
 impl Observed {
     pub(super) fn json(&self) -> Value {
-        self.0.iter().map(|(id, height)| json!({ "replica": id, "final_height": height })).collect()
+        let height = |it: &Option<Holding>| it.map(|it| it.final_height);
+        self.0.iter().map(|(id, it)| json!({ "replica": id, "final_height": height(it) })).collect()
     }
 
     /// A paragraph for each that holds more than these disks, or may, unless the operator has given it up.
     pub(super) fn advice(&self, disks: &[Disk], given_up: &[u8]) -> String {
         let kept = super::kept_for_sure(disks);
-        let paragraph = |(id, height): (_, &Option<Height>)| match height {
+        let best = disks.iter().map(|it| it.log_end).max().unwrap_or_default();
+        let is_kept =
+            |it: BlockId| it.height <= kept || it.term == best.term && it.height <= best.height;
+        let paragraph = |(id, holding): (_, &Option<Holding>)| match *holding {
             None => format!(
                 "\n\nObserver {id} does not answer, and may hold more than these disks. Start it if you \
                  can. Otherwise add --without-observer {id}."
             ),
-            Some(height) if *height > kept => format!(
+            Some(Holding { final_height: height, .. }) if height > kept => format!(
                 "\n\nReplica {id}, which does not vote, is final up to height {height}: that is MORE \
                  THAN THESE DISKS are sure of. To keep those blocks, stop it and one voter whose disk is \
                  lost, empty that voter's data directory, and run `kestrel salvage --config replica.toml \
                  --from DIR` there, with a copy of replica {id}'s data directory. Then start both, and \
                  run this again. To give them up instead, add --without-observer {id}."
+            ),
+            Some(Holding { logged, .. }) if !is_kept(logged) => format!(
+                "\n\nReplica {id}, which does not vote, has logged blocks up to height {}: that is MORE THAN THESE \
+                 DISKS are sure of. Members may have been told that their payments have settled. It has no certificate \
+                 for those blocks, so only a voter's disk, a backup or the archive can bring them back. To give them up \
+                 instead, keep a copy of its data directory, and add --without-observer {id}.",
+                logged.height
             ),
             Some(_) => String::new(),
         };

@@ -6,7 +6,8 @@ use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Verifier,
+    Block, BlockId, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature,
+    Verifier,
 };
 use tokio::sync::watch;
 
@@ -35,12 +36,16 @@ impl Service {
 
     pub(crate) fn ping(&self) -> pb::PingResponse {
         let status = self.gateway.status().borrow().clone();
+        let end = BlockId { term: status.ordered_term, height: status.ordered };
+        let logged = status.stranded.unwrap_or(end);
         pb::PingResponse {
             replica: status.id.0.into(),
             serving: status.serving && status.date.is_known && !self.lockout().is_closed(),
             cluster: self.gateway.cluster().0.0.into(),
             final_height: status.final_header.height.0,
             takes_details: Some(true),
+            logged_term: Some(logged.term.0),
+            logged_height: Some(logged.height.0),
         }
     }
 
