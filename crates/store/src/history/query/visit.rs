@@ -30,6 +30,10 @@ use crate::{
 
 /// What one read counts for besides its bytes, since the disk fetches at least this much.
 const READ_BYTES: usize = 4096;
+/// What fetching a block from the archive counts for besides its bytes. A bucket takes tens of milliseconds.
+const FETCH_BYTES: usize = 256 << 10;
+/// A page ends with the block that brings it to this [cost](Visit::page_cost), which takes some milliseconds.
+pub(super) const PAGE_COST_MAX: usize = 4 << 20;
 /// Large blocks gain little from being fetched early, and a page may end before it needs them.
 const PREFETCH_BYTES_MAX: u64 = 512 << 10;
 /// For so many blocks it is remembered how often they were skimmed.
@@ -47,6 +51,8 @@ pub(in crate::history) struct Visit<'a, D: Disk> {
     ids: BTreeMap<Serial, Cursor<Posting>>,
     /// What it last found in one, so that a walk through a segment reads the postings once.
     id_blocks: Option<IdBlocks>,
+    /// What its blocks have cost, in bytes read.
+    blocks_cost: usize,
 }
 
 /// The blocks of one segment, from a height on, that have one of these postings.
@@ -65,7 +71,7 @@ impl IdBlocks {
 }
 
 struct Files<'a, D: Disk> {
-    disk: &'a D,
+    shared: &'a Shared<D>,
     blocks: Option<(Serial, D::File)>,
     index: Option<IndexFile<D::File>>,
     cost: usize,
@@ -76,7 +82,7 @@ impl<D: Disk> Files<'_, D> {
     fn blocks(&mut self, serial: Serial) -> io::Result<&D::File> {
         self.cost += READ_BYTES;
         let kept = self.blocks.take().filter(|kept| kept.0 == serial).map(|kept| Ok(kept.1));
-        let file = kept.unwrap_or_else(|| self.disk.open(&serial.blocks_file()))?;
+        let file = kept.unwrap_or_else(|| self.shared.open_blocks(serial))?;
         Ok(&self.blocks.insert((serial, file)).1)
     }
 
@@ -84,7 +90,7 @@ impl<D: Disk> Files<'_, D> {
     fn index(&mut self, serial: Serial) -> io::Result<&IndexFile<D::File>> {
         self.cost += READ_BYTES;
         let kept = self.index.take().filter(|kept| kept.serial == serial);
-        Ok(self.index.insert(kept.map_or_else(|| IndexFile::open(self.disk, serial), Ok)?))
+        Ok(self.index.insert(kept.map_or_else(|| self.shared.open_index(serial), Ok)?))
     }
 
     fn pages(&mut self, serial: Serial) -> impl FnMut(Page) -> io::Result<Vec<u8>> {
@@ -94,7 +100,7 @@ impl<D: Disk> Files<'_, D> {
 
 impl<'a, D: Disk> Visit<'a, D> {
     pub(in crate::history) fn new(shared: &'a Shared<D>) -> Self {
-        let files = Files { disk: &shared.disk, blocks: None, index: None, cost: 0 };
+        let files = Files { shared, blocks: None, index: None, cost: 0 };
         Self {
             shared,
             files,
@@ -102,12 +108,18 @@ impl<'a, D: Disk> Visit<'a, D> {
             postings: BTreeMap::new(),
             ids: BTreeMap::new(),
             id_blocks: None,
+            blocks_cost: 0,
         }
     }
 
     /// The work that it has done, in bytes read.
     pub(in crate::history) fn cost(&self) -> usize {
         self.files.cost
+    }
+
+    /// Likewise, with the blocks themselves.
+    pub(in crate::history) fn page_cost(&self) -> usize {
+        self.files.cost + self.blocks_cost
     }
 
     /// The first height from `from` on at which no skip index rules out a mention of `key`, or
@@ -389,7 +401,9 @@ impl<'a, D: Disk> Visit<'a, D> {
         &mut self,
         height: Height,
     ) -> Result<StoredBlock, Unavailable> {
-        self.shared.whole(self.on_disk(height)?)
+        let block = self.shared.whole(self.on_disk(height)?)?;
+        self.blocks_cost += block.size() + self.shared.source.get().map_or(0, |_| FETCH_BYTES);
+        Ok(block)
     }
 
     /// Of an outline's block this is little more than the header.
