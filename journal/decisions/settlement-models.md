@@ -1,6 +1,6 @@
 # Settlement models
 
-**Status:** current.
+**Status:** partly replaced by [the invariants of rules 5](settlement-invariants.md).
 
 **Summary:** Under rules 4 a currency is prefunded or net. A prefunded one has no settlements, and a net settlement moves the balance. The clearing guide had mixed the two, and so paid a payee twice.
 

@@ -1,0 +1,70 @@
+# Invariants in place of cases for settlement
+
+**Status:** current.
+
+**Summary:** Under rules 5 a close, a reservation and a change of model check what must be true of the state, and no longer look for known bad histories. Each refusal comes before the central bank pays.
+
+## The problem
+
+A random walk over one replica, with books of its own, showed that a credit could leave the scheme twice in plain use. Rules 4 had three checks, each written for one history, and [nine other histories](../bugs/README.md) passed them.
+
+A member's *own money* is its balances plus its net debit. No payment and no net settlement changes it. The scheme is sound while these hold:
+
+- In a net currency nobody's own money is below zero, nobody can come to owe more than its cap, and whatever the central bank paid for one close is recorded before the next.
+- In a prefunded currency no account was taken beyond its overdraft.
+- No settlement is recorded without moving a balance.
+
+`crates/ledger/src/rules/invariants.rs` checks them where they can break. It reads only the state, so it also judges what rules 4 left.
+
+## Reservations across a close
+
+A credit backed an offer or a hold, and the close then paid that credit out.
+
+| Option | Result |
+|---|---|
+| **Reservations must fit the cap by themselves** | Chosen. The worst exposure is `max(0, debit) + held`, which is within the cap just if `debit + held` and `held` both are. So transfers keep their check and their cost. A member with a cap of zero makes no offers in a net currency. |
+| Check the cap at the acceptance, or cancel such offers at the close | Not built. It would keep those offers, but a hold's confirmation and an offer's acceptance are promised never to fail for a cap. |
+| Pay out only the credit that backs nothing | Not built. The operator's programs pay the trial balance's net debit, and would not read a new field. Changing that figure would leave debtors paying in more than creditors are paid. |
+| Let the credit back them, and refuse the close while it does | Kept only as the last guard. As the rule, any member could put the close off for a year with one hold, and steady offers would never leave a gap. |
+| Refuse the settlement | Too late, since the central bank has paid. |
+
+The last guard is for reservations of rules 4, and for a cap that is cut afterwards. The operator can then release the holds, wait an hour at most for the offers, or raise the cap.
+In one run of the outside check, which sets caps of zero at random, it refused 20 of 35 closes.
+
+## A close that overtakes a record
+
+| Option | Result |
+|---|---|
+| **Refuse the close until each position has a record, which may be of zero** | Chosen. The old `RecordSettlement` says "nothing was paid", so the API gains no message. It needs no approval, and so does not bar a real record. |
+| Take a late record under the earlier date | Not built. The next trial balance has by then asked the central bank for the same credit again. |
+| Refuse only if some positions are recorded, or a credit was spent | Not built. One approved order usually holds all the records, so the likeliest race shows neither. |
+| Have `day close` ask first | Not built. Programs and timers close days. |
+
+An operator who closed days without settling them must now record zeros, or not close.
+
+## A currency with no model
+
+| Option | Result |
+|---|---|
+| **Refuse every settlement, and let the first model be net after the close** | Chosen. No program can work until its currency is net, so its author learns that in the first test. If the central bank has paid all the same, the operator chooses net, which locks the credits at once, and records it. |
+| Have `init` demand a model | Not built. It stops every script that never settles, and misses a currency that is added later. |
+| Default to prefunded | Not built. The close would clear the net debits, and a payment that had been made could never be recorded. |
+| Lock all credit until a model is chosen | Not built. It is the only form that also stops a payout which nobody records. But it refuses the withdrawals of every ledger that never settles. |
+| Move the balance at an old record | Not built. A program that moves it too would credit twice. |
+
+A ledger that recorded such settlements under rules 4 has its next close refused until it has a model, so it learns before the central bank pays again. If rules 5 begin between a close and its records, it chooses net and records them.
+`day close` also names each currency that has net debits and no model.
+
+## What rules 4 left
+
+Rules 5 make none of it worse, but cannot undo it. A prefunded currency that rules 4 let go of net with one account overdrawn and its credit in another can still spend that credit. The state is the same as that of
+an overdraft which was cut while drawn, where the other account may pay. Bounding each payment by the member's sum would read one more row for every payment, and change that rule too. The upgrade steps have the operator look for such accounts.
+
+## The test
+
+`crates/ledger/tests/ledger/explorer` walks 600 ledgers of 300 blocks each, with a central bank that pays by the trial balance and records late. One walk in four has amounts near 2^63. Under rules 4 it breaks seven of its thirteen invariants,
+which the test demands. Under rules 5, and from an activation half way on, it breaks none. Checking every walk against the model took over 60 s, so one in seven is.
+
+## Costs
+
+A close reads each position twice more, of at most 100,000. A change from net reads every account once. A reservation compares one more number, in a row that it has already read. None of these was timed.
