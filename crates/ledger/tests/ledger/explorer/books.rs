@@ -251,7 +251,8 @@ impl Books {
                 self.count("other records");
             }
             Admin::SetSettlementModel { currency, model } => {
-                if self.models.insert(currency, model).is_some_and(|old| old != model) {
+                let old = self.models.insert(currency, model);
+                if old.is_some_and(|old| old != model) {
                     let mut own = self.positions.iter().filter(|((_, it), _)| *it == currency);
                     let is_settled = !*is_closing && own.all(|(_, book)| book.due == 0);
                     self.expect(ModelChangesAfterSettlement, is_settled);
