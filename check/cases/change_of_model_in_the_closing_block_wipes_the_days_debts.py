@@ -4,10 +4,10 @@ model, in one batch. Member 2 has no money of its own, and paid member 3 25,000 
 
 Promised (docs/clearing.md): "A change to or from `net` needs the last close fully settled", and "A payee must get its
 money in only one way".
-What happened under rules 4: the change is judged by the close before, so it settles although it follows a close with open positions.
-The block then clears that day's net debits with no payment. Its trial balance still shows member 2 owing 25,000 and
-member 3 owed as much, but neither settlement can be recorded. Member 3 withdraws the 25,000, and member 1 then cannot
-withdraw what it had paid in.
+What happened under rules 4: the change is judged by the close before, so it settles although it follows a close with
+open positions. The block then clears that day's net debits with no payment. Its trial balance still shows member 2
+owing 25,000 and member 3 owed as much, but neither settlement can be recorded. Member 3 withdraws the 25,000, and
+member 1 then cannot withdraw what it had paid in.
 The case passes if the change is refused, or if the closed day's positions can still be settled. With --control the two
 commands go in two batches, and the change is refused as `positions_unsettled`.
 """
@@ -33,7 +33,9 @@ is_withdrawn = scheme.withdraw(301, AMOUNT) is None
 is_short = scheme.withdraw(101, OPENING) is not None
 print(scheme.position(2))
 verdict(
-    refusals[1] is None and any(unrecorded) and f"the model changed behind an unsettled close, whose settlements get {unrecorded}",
+    refusals[1] is None
+    and any(unrecorded)
+    and f"the model changed behind an unsettled close, whose settlements get {unrecorded}",
     is_withdrawn and "member 3 withdrew the credit that the trial balance tells the central bank to pay it",
     is_short and "member 1 cannot withdraw what it had paid in",
 )

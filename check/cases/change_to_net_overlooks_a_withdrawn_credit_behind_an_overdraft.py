@@ -1,15 +1,15 @@
 # Verdict: holds (found)
-"""In a prefunded currency, member 2 has no money of its own, an overdraft of 25,000 and a cap of zero. It is paid 25,000,
-withdraws that, and then pays member 3 25,000 from its overdraft. The operator makes the currency net, closes the day, and
-settles every position.
+"""In a prefunded currency, member 2 has no money of its own, an overdraft of 25,000 and a cap of zero. It is paid
+25,000, withdraws that, and then pays member 3 25,000 from its overdraft. The operator makes the currency net, closes
+the day, and settles every position.
 
 Promised (docs/clearing.md): "a change to `net` [needs] a day on which no credit was withdrawn", since "a payee must get
 its money in only one way".
-What happened under rules 4: the change is refused just after the withdrawal, but allowed once member 2 has paid. The withdrawn credit
-then offsets that payment at the central bank, so member 2 has had it twice. It ends at -25,000 with a cap of zero and no
-net debit, so no settlement can ever collect that, and member 1 cannot withdraw what it had paid in.
-The case passes if the change is refused, or if member 2's shortfall is in its net debit. With --control member 2 does not
-withdraw the credit.
+What happened under rules 4: the change is refused just after the withdrawal, but allowed once member 2 has paid. The
+withdrawn credit then offsets that payment at the central bank, so member 2 has had it twice. It ends at -25,000 with a
+cap of zero and no net debit, so no settlement can ever collect that, and member 1 cannot withdraw what it had paid in.
+The case passes if the change is refused, or if member 2's shortfall is in its net debit. With --control member 2 does
+not withdraw the credit.
 """
 
 from kestrel import close_day, set_settlement_model, settle_net
@@ -37,6 +37,6 @@ is_short = scheme.withdraw(101, OPENING) is not None
 print(position := scheme.position(2))
 verdict(
     position.balance + position.net_debit < 0
-    and f"the currency became net on a day with a withdrawn credit, and no net debit covers member 2's {position.balance}",
+    and f"the currency became net after a credit was withdrawn, and no net debit covers member 2's {position.balance}",
     is_short and "member 1 cannot withdraw what it had paid in",
 )

@@ -5,9 +5,9 @@ open day's net debit. The operator now changes the currency to prefunded, and cl
 
 Promised (docs/clearing.md): "A payee must get its money in only one way", and of this very debt: "The member owes that
 with the next day's net debit". In a prefunded currency "balances were paid in at the central bank".
-What happened under rules 4: the change is allowed, and the close clears the net debit with no payment. No settlement can be recorded
-for it, and the bank's cap is free again. The third bank withdraws the 25,000, so the payment has left the ledger twice,
-and the first bank can no longer withdraw its own balance.
+What happened under rules 4: the change is allowed, and the close clears the net debit with no payment. No settlement
+can be recorded for it, and the bank's cap is free again. The third bank withdraws the 25,000, so the payment has left
+the ledger twice, and the first bank can no longer withdraw its own balance.
 The case passes if the change is refused, or if the debt survives the close. With --control the currency stays net for
 one more day, whose positions are settled before the change.
 """

@@ -3,8 +3,8 @@
 close of the next day comes before the operator has recorded that payout.
 
 Promised (docs/clearing.md): "A payee must get its money in only one way".
-What happened under rules 4: the close netted the two, so the record was refused under both dates. Member 2 had the money
-twice, and owed nothing.
+What happened under rules 4: the close netted the two, so the record was refused under both dates. Member 2 had the
+money twice, and owed nothing.
 """
 
 from desk import PATIENT

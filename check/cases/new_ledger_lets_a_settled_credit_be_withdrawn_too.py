@@ -4,7 +4,8 @@ operator's program records that the central bank has paid that credit out, and t
 
 Promised (docs/clearing.md): "A payee must get its money in only one way". CHANGELOG.md: this release "ends the known
 ways to lose a payment or to make one twice that a ledger can detect".
-What happened under rules 4: a new ledger has no settlement model, so the settlement is recorded with no warning and moves no balance.
+What happened under rules 4: a new ledger has no settlement model, so the settlement is recorded with no warning and
+moves no balance.
 The case passes if `init`, the settlement or the withdrawal is refused, or if the settlement moves the balance.
 With --control the ledger is made with `--prefunded EUR`.
 """

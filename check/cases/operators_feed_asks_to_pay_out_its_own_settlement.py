@@ -1,12 +1,12 @@
 # Verdict: holds (found)
-"""In a net currency the operator owns the scheme's fee account, and member 1 pays it a fee of 25,000. The day is closed,
-the central bank pays each net creditor, and the operator records that. Its program pays out every `withdrawn` event in
-its feed, as docs/offers.md tells it to.
+"""In a net currency the operator owns the scheme's fee account, and member 1 pays it a fee of 25,000. The day is
+closed, the central bank pays each net creditor, and the operator records that. Its program pays out every `withdrawn`
+event in its feed, as docs/offers.md tells it to.
 
 Promised (docs/clearing.md), of a net settlement: "The operator's feed has no `withdrawn` event for it, since it is
 already paid."
-What happened in 0.4.0: the settlement of the operator's own position is a `withdrawn` event in its feed, with the same fields as
-one for a real withdrawal from that account. So the 25,000 are paid out again.
+What happened in 0.4.0: the settlement of the operator's own position is a `withdrawn` event in its feed, with the same
+fields as one for a real withdrawal from that account. So the 25,000 are paid out again.
 The case passes if the operator cannot own an account, or if its feed has no such event. With --control the fee account
 belongs to member 9.
 """

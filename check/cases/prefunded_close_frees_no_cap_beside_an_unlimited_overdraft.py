@@ -4,7 +4,8 @@ Member 1 pays member 2 as much as its cap allows, and the day is closed. So are 
 
 Promised (docs/rules.md): a close "also clears the net debits of prefunded currencies", and each bound on amounts "gives
 `supply_exceeded`". docs/clearing.md: "The close has freed the caps."
-What happened under rules 4: every close settles, says nothing, and clears no net debit. Member 1 can pay nobody, day after day.
+What happened under rules 4: every close settles, says nothing, and clears no net debit. Member 1 can pay nobody, day
+after day.
 The case passes if the overdraft or a close is refused, or if member 1 can pay after the closes. With --control the
 overdraft is a million less.
 """

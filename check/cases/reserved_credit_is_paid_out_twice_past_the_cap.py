@@ -1,10 +1,11 @@
 # Verdict: holds (found)
-"""In a net currency, members 2 and 3 have a cap of zero, no overdraft, and no money of their own. Each is paid 25,000, and
-reserves it for member 4 before the close: one by an offer, and one by a hold. The day is closed and settled as the guide
-says, so the central bank pays each its 25,000. Then the offer is accepted, and the hold is confirmed.
+"""In a net currency, members 2 and 3 have a cap of zero, no overdraft, and no money of their own. Each is paid 25,000,
+and reserves it for member 4 before the close: one by an offer, and one by a hold. The day is closed and settled as the
+guide says, so the central bank pays each its 25,000. Then the offer is accepted, and the hold is confirmed.
 
-Promised (clearing.md, rules.md): a payee gets its money in only one way, and a cap bounds what a member owes the others.
-The last close's credit, which is to be paid out, offsets nothing. With --control they reserve it just after the close.
+Promised (clearing.md, rules.md): a payee gets its money in only one way, and a cap bounds what a member owes the
+others. The last close's credit, which is to be paid out, offsets nothing. With --control they reserve it just after the
+close.
 """
 
 import sys

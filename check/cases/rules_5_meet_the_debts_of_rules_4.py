@@ -1,8 +1,9 @@
 # Verdict: holds (found)
-"""Two ledgers activate rules 5. In a net one, a member has reserved the day's credit under a cap of zero. In one with no
-model, a settlement was recorded and moved no balance.
+"""Two ledgers activate rules 5. In a net one, a member has reserved the day's credit under a cap of zero. In one with
+no model, a settlement was recorded and moved no balance.
 
-Promised (docs/clearing.md): the close is refused before the central bank pays, and the guide's way out pays nothing twice.
+Promised (docs/clearing.md): the close is refused before the central bank pays, and the guide's way out pays nothing
+twice.
 """
 
 import uuid

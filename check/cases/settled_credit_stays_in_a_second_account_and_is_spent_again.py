@@ -4,12 +4,12 @@ sweeps that into 202. The day is closed and fully settled, so the central bank p
 records that against 201. Another day is closed, and every net debit is zero. The operator then makes the currency
 prefunded. Member 2 pays the 25,000 in 202 to member 3, which withdraws them.
 
-Promised (docs/clearing.md): "A payee must get its money in only one way". In a prefunded currency "balances were paid in
-at the central bank". A settlement takes an account below its overdraft only for a credit that was spent, and "the member
-owes that with the next day's net debit".
-What happened under rules 4: the settlement leaves 201 at -25,000 and 202 at 25,000, and no net debit. A payment looks only at its own
-account, so 202 is spent again. The close clears that net debit and frees the cap. Member 2 ends at -25,000 with no
-overdraft and no net debit, and member 1 cannot withdraw what it had paid in.
+Promised (docs/clearing.md): "A payee must get its money in only one way". In a prefunded currency "balances were paid
+in at the central bank". A settlement takes an account below its overdraft only for a credit that was spent, and "the
+member owes that with the next day's net debit".
+What happened under rules 4: the settlement leaves 201 at -25,000 and 202 at 25,000, and no net debit. A payment looks
+only at its own account, so 202 is spent again. The close clears that net debit and frees the cap. Member 2 ends at
+-25,000 with no overdraft and no net debit, and member 1 cannot withdraw what it had paid in.
 The case passes if the settlement, the change or the second payment is refused, or if the debt survives the close.
 With --control member 2 leaves the money in 201.
 """

@@ -15,7 +15,15 @@ from .proofs import u64
 BATCH, ORDER, GROUP = b"kestrel batch 1", b"kestrel order 1", 32
 APPROVALS, LIFETIME_S = 2, 300
 # The check revokes none of the operator's keys, which would take an order too.
-BY_ORDER: tuple[str, ...] = ("issue", "set_overdraft", "add_key", "register_key", "activate_rules", "set_roster", "set_policy")
+BY_ORDER: tuple[str, ...] = (
+    "issue",
+    "set_overdraft",
+    "add_key",
+    "register_key",
+    "activate_rules",
+    "set_roster",
+    "set_policy",
+)
 BY_ORDER += ("set_settlement_model", "settle_net")
 private_key = cache(Ed25519PrivateKey.from_private_bytes)
 

@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from outsider.contract import pb, transfer
-from outsider.days import LedgerWithDays
 from outsider.history import Findings, History
 from outsider.model import Account, Limits
 from outsider.record import Call
+from outsider.settlement import LedgerWithSettlement
 
 RULE = "R each outcome follows the rules"
 PAYER, PAYEE = 1, 2
@@ -28,8 +28,8 @@ UNKNOWN = returned(pb.VERDICT_REFUSED, pb.REFUSAL_UNKNOWN_PAYMENT)
 SETTLED = returned(pb.VERDICT_SETTLED)
 
 
-def funded() -> LedgerWithDays:
-    ledger = LedgerWithDays()
+def funded() -> LedgerWithSettlement:
+    ledger = LedgerWithSettlement()
     for member in (PAYER, PAYEE):
         ledger.rows |= {("account", member): Account(member, "XTS", 10), ("limits", member): Limits()}
     return ledger
@@ -77,7 +77,7 @@ def test_its_sender_may_be_told_so_only_if_the_log_says_so(orderings, monkeypatc
 
 
 def replay(log, monkeypatch, times_sent=1):
-    monkeypatch.setattr("outsider.history.LedgerWithDays", funded)
+    monkeypatch.setattr("outsider.history.LedgerWithSettlement", funded)
     blocks = [pb.LogBlock(height=height, entries=entries) for height, entries in enumerate(log, 1)]
     calls = [Call("ReadLog", 0, 0, 0, 1, 2, None, pb.ReadLogResponse(blocks=blocks))]
     for height in range(len(log) + 1):

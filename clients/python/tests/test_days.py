@@ -26,7 +26,9 @@ MONDAY = date(2020, 1, 6)
 
 
 @pytest.mark.parametrize("flags", [[], ["--signed"]])
-def test_a_day_is_closed_and_settled_once(tmp_path: Path, flags: list[str]) -> None:
+def test_a_day_is_closed_once_and_not_settled_without_a_model(
+    tmp_path: Path, flags: list[str]
+) -> None:
     with (
         dev(tmp_path, 1, *flags) as cluster,
         cluster.client(0) as operator,
@@ -55,18 +57,12 @@ def test_a_day_is_closed_and_settled_once(tmp_path: Path, flags: list[str]) -> N
         euros = [it.closing.balance for it in balance.positions if it.currency == "EUR"]
         assert sum(euros) == balance.totals["EUR"].money
 
-        unmoved = record_settlement(2, "EUR", MONDAY, -30, "RTGS-1")
-        assert operator.submit(1, 6, unmoved).refusal == "exceeds_position"
-        assert operator.submit(1, 7, set_settlement_model("EUR", "net")).settled
-        settlement = settle_net(2, "EUR", MONDAY, -30, "RTGS-1", account=201)
-        recorded = operator.submit(1, 4, settlement)
-        assert operator.submit(1, 5, settlement).refusal == "already_settled"
-        assert operator.submit(1, 8, close_day("2020-01-07")).refusal == "positions_unsettled"
-        carried_over = operator.submit(1, 9, record_settlement(1, "EUR", MONDAY, 0))
-        for decision in close, recorded, carried_over:
-            assert isinstance(operator.receipt(decision.place).fact, Administered)
+        unmoved = operator.submit(1, 4, record_settlement(2, "EUR", MONDAY, -30, "RTGS-1"))
+        assert unmoved.refusal == "exceeds_position"
+        assert operator.receipt(unmoved.place).place == unmoved.place
+        assert isinstance(operator.receipt(close.place).fact, Administered)
         members = {it.id: it.positions for it in operator.members()}
-        assert [members[id]["EUR"].net_debit for id in (1, 2)] == [30, 0]
+        assert [members[id]["EUR"].net_debit for id in (1, 2)] == [30, -30]
         assert operator.trial_balance(MONDAY) == balance
 
 
@@ -80,7 +76,13 @@ def test_a_net_settlement_moves_the_balance_and_has_a_receipt(tmp_path: Path) ->
         assert unmoved.refusal == "exceeds_position"
 
         settled = operator.submit(1, 4, settle_net(2, "EUR", MONDAY, -30, "RTGS-1", account=201))
-        for decision in chosen, settled:
+        repeat = operator.submit(1, 5, settle_net(2, "EUR", MONDAY, -30, account=201))
+        assert repeat.refusal == "already_settled"
+        balance = operator.trial_balance(MONDAY)
+        assert [it.closing.net_debit for it in balance.positions if it.member == 2] == [-30]
+        assert operator.submit(1, 6, close_day("2020-01-07")).refusal == "positions_unsettled"
+        carried_over = operator.submit(1, 7, record_settlement(1, "EUR", MONDAY, 0))
+        for decision in chosen, settled, carried_over:
             assert isinstance(operator.receipt(decision.place).fact, Administered)
         assert operator.balance(201).balance == before
         [position] = [it.positions["EUR"] for it in operator.members() if it.id == 2]
