@@ -193,6 +193,6 @@ impl Gateway {
         let _place = members[member.0 as usize % members.len()].lock().await;
         let (_turn, gateway) = (disk.lock().await, self.clone());
         let read = tokio::task::spawn_blocking(move || read(&gateway)).await;
-        read.unwrap_or(Err(Unavailable::Unfinished))
+        read.unwrap_or_else(|error| Err(Unavailable::Unreadable(error.to_string())))
     }
 }

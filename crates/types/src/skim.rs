@@ -5,8 +5,8 @@
 //! requests differently.
 
 use crate::{
-    AccountId, Batch, Block, ClientId, MemberId, Request, RulesVersion, block::Parts, codec,
-    direct::Common,
+    AccountId, Batch, Block, ClientId, MemberId, PaymentId, Request, RulesVersion, Seq,
+    block::Parts, codec, direct::Common, payment_id::IDENTIFIED_VARIANT,
 };
 
 /// One request of a block.
@@ -41,20 +41,76 @@ impl Block {
         let mut requests = Vec::with_capacity(self.bytes.len() / 32);
         for (_, mut rest) in parcels {
             while !rest.is_empty() {
-                let batch =
-                    Batch::decode_around(&mut rest, |&mut Batch { client, .. }, count, rest| {
-                        for _ in 0..count {
-                            let start = *rest;
-                            let gist = take_gist(rest, rules)?;
-                            let bytes = &start[..start.len() - rest.len()];
-                            requests.push(Skimmed { client, bytes, gist });
-                        }
-                        Some(())
-                    })?;
-                (batch.rules_min() <= rules).then_some(())?;
+                Batch::skim(&mut rest, rules, &mut requests)?;
             }
         }
         Some(requests)
+    }
+}
+
+impl Batch {
+    /// Takes a batch from the front of `bytes` if these rules read it, and appends its requests.
+    #[inline]
+    pub fn skim<'a>(
+        bytes: &mut &'a [u8],
+        rules: RulesVersion,
+        requests: &mut Vec<Skimmed<'a>>,
+    ) -> Option<()> {
+        let batch = Self::decode_around(bytes, |&mut Self { client, .. }, count, rest| {
+            for _ in 0..count {
+                let start = *rest;
+                let gist = take_gist(rest, rules)?;
+                let bytes = &start[..start.len() - rest.len()];
+                requests.push(Skimmed { client, bytes, gist });
+            }
+            Some(())
+        })?;
+        (batch.rules_min() <= rules).then_some(())
+    }
+}
+
+impl Skimmed<'_> {
+    /// The payer and the id of the payment that it makes or accepts.
+    #[inline]
+    pub fn payment(&self) -> Option<(MemberId, PaymentId)> {
+        let own = match &self.gist {
+            Gist::Accept { payer } => return Some((*payer, PaymentId(*self.bytes.last_chunk()?))),
+            Gist::Other(request) => request.operation.payment_id(),
+            Gist::Transfer { .. } | Gist::Offer { .. } => self.seq_and_id()?.1,
+        };
+        Some((self.client.member, own?))
+    }
+
+    /// As [`Request::number`].
+    #[inline]
+    pub fn number(&self) -> Option<Seq> {
+        match &self.gist {
+            Gist::Accept { .. } => None,
+            Gist::Other(request) => request.number(),
+            Gist::Transfer { .. } | Gist::Offer { .. } => {
+                let (seq, id) = self.seq_and_id()?;
+                (id.is_none() || seq.0 != 0).then_some(seq)
+            }
+        }
+    }
+
+    /// The whole request.
+    #[inline]
+    pub fn decode(self) -> Option<Request> {
+        match self.gist {
+            Gist::Other(request) => Some(*request),
+            _ => codec::decode(self.bytes).ok(),
+        }
+    }
+
+    /// Of a transfer or an offer.
+    #[inline]
+    fn seq_and_id(&self) -> Option<(Seq, Option<PaymentId>)> {
+        let mut rest = self.bytes;
+        let seq = Seq(codec::take_number(&mut rest)?);
+        let (variant, rest) = rest.split_first()?;
+        let id = rest.first_chunk().filter(|_| u32::from(*variant) == IDENTIFIED_VARIANT);
+        Some((seq, id.copied().map(PaymentId)))
     }
 }
 
@@ -84,7 +140,7 @@ mod tests {
     use super::*;
     use crate::{
         Amount, Annex, BlockId, Currency, Height, HoldId, Incarnation, KeyId, Operation, Parcel,
-        PaymentId, ReplicaId, Seq, Ticket, TimelineId, Timestamp, Transfer,
+        ReplicaId, Ticket, TimelineId, Timestamp, Transfer,
     };
 
     fn block(operations: &[Operation], annex: Annex) -> Vec<u8> {
@@ -106,7 +162,13 @@ mod tests {
         let block = Block { id: BlockId::default(), bytes: bytes.into() };
         let (skimmed, body) = (block.skim(rules)?, block.open(rules));
         assert_eq!(skimmed.len(), body.requests().count());
-        for (Skimmed { client, bytes, gist }, request) in skimmed.iter().zip(body.requests()) {
+        for (own @ Skimmed { client, bytes, gist }, request) in skimmed.iter().zip(body.requests())
+        {
+            let payment = match (gist, &request.1.operation) {
+                (Gist::Accept { .. }, Operation::Accept { payer, id }) => Some((*payer, *id)),
+                (_, operation) => operation.payment_id().map(|id| (client.member, id)),
+            };
+            assert_eq!((own.payment(), own.number()), (payment, request.1.number()));
             assert_eq!((*client, &codec::decode(bytes).unwrap()), request);
             match (gist, request.1.operation.inner()) {
                 (Gist::Transfer { from, to }, Operation::Transfer(it))

@@ -24,9 +24,7 @@ const LOG_BYTES_MAX: usize = 2 << 20;
 
 pub(super) fn unavailable(why: Unavailable) -> Problem {
     match why {
-        Unavailable::Missing(_) | Unavailable::Unfinished => {
-            retryable(ProblemCode::HistoryMissing, why.to_string())
-        }
+        Unavailable::Missing(_) => retryable(ProblemCode::HistoryMissing, why.to_string()),
         Unavailable::Expired { .. } => Problem::new(ProblemCode::TooOld, why.to_string()),
         Unavailable::Unreadable(error) => {
             tracing::error!(%error, "cannot read the history");

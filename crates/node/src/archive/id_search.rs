@@ -7,16 +7,19 @@
 //! An id is new only if this search and the ledger's table together cover every height above its `since`, or every
 //! height if it has none. Any other is marked as a repeat, so it gets its first outcome or is too old.
 
-use std::{cmp::Reverse, mem};
+use std::mem;
 
 use kestrel_replica::{Event, Reply, Retry, Submission};
 use kestrel_store::{
     Disk, HistoryReader,
-    history::{Finder, Unavailable},
+    history::{About, Found, Question, Unavailable},
 };
-use kestrel_types::{Batch, Evidence, Height, MemberId, PaymentId, codec};
+use kestrel_types::{Batch, Evidence, Height, MemberId, PaymentId, TimelineId, codec};
 
-use super::ResolveWork;
+use super::{
+    ResolveWork,
+    repeats::{compare, is_issue},
+};
 use crate::Work;
 
 /// A batch whose ids are being searched for.
@@ -24,12 +27,14 @@ pub struct IdSearch {
     submission: Submission,
     /// Its annex has the height through which the search will hold.
     pub(super) batch: Batch,
-    /// The ids that are yet to be searched for, the last first, each with its request's position.
+    /// The ids that must be searched for, each with its request's position. They rise unless they are being probed.
     doubtful: Vec<(u16, PaymentId)>,
+    /// How many of those have been.
+    searched: usize,
     /// The positions of the requests whose ids were found.
     found: Vec<u16>,
-    /// The positions of the returns whose payments are yet to be searched for, the last first.
-    returns: Vec<u16>,
+    /// The positions of the returns and notices whose payments may be past retention.
+    expired: Vec<u16>,
     /// Whether a block that may have one of the ids is unreadable.
     has_failed: bool,
     /// Whether this replica lacks such a block.
@@ -59,16 +64,14 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
         history.screen_ids(batch.client.member, ids.iter().map(|(_, id)| *id), since)
     });
     batch.annex.absent_through = screening.absent_through;
-    let doubtful = screening.doubtful.iter().rev().map(|nth| ids[*nth]).collect();
-    let is_return =
-        |at: &u16| batch.requests[usize::from(*at)].operation.earlier_payment().is_some();
-    let returns = ids.iter().rev().map(|(at, _)| *at).filter(is_return).collect();
+    let doubtful = screening.doubtful.iter().map(|nth| ids[*nth]).collect();
     let search = IdSearch {
         submission,
         batch,
         doubtful,
-        returns,
+        searched: 0,
         found: Vec::new(),
+        expired: Vec::new(),
         has_failed: false,
         has_gap: false,
     };
@@ -108,59 +111,93 @@ impl IdSearch {
 
     /// Finishes a search that has been probed, or leaves the rest to the resolver.
     pub(super) fn pass_on<D: Disk>(mut self: Box<Self>, history: &HistoryReader<D>) -> Work {
-        self.doubtful.sort_unstable_by_key(|(at, _)| Reverse(*at));
+        self.doubtful.sort_unstable_by_key(|(at, _)| *at);
         if self.is_done() { self.finish(history) } else { Work::Resolve(ResolveWork::Ids(self)) }
     }
 
-    pub(super) fn is_done(&self) -> bool {
-        self.doubtful.is_empty() && self.returns.is_empty()
-            || self.has_failed
-            || self.submission.is_abandoned()
+    /// Whether the resolver would have nothing to do.
+    fn is_done(&self) -> bool {
+        let mut operations = self.batch.requests.iter().map(|it| &it.operation);
+        self.doubtful.is_empty() && operations.all(|it| it.earlier_payment().is_none())
+            || self.is_abandoned()
     }
 
-    /// Searches for one more id, or one more payment.
-    pub(super) fn step<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
-        let Some((at, id)) = self.doubtful.pop_if(|_| !self.submission.is_abandoned()) else {
-            return self.find_original(finder);
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.submission.is_abandoned()
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// Asks for a request's id if that is doubtful, and otherwise for any payment that the request names.
+    pub(super) fn question(&self, at: u16) -> Option<Question> {
+        let (payer, operation) = (self.member(), &self.batch.requests[usize::from(at)].operation);
+        let Ok(nth) = self.doubtful.binary_search_by_key(&at, |(at, _)| *at) else {
+            return operation.payment_id().and(Question::earlier_payment(payer, operation));
         };
-        let (member, since) = (self.batch.client.member, self.submission.since.unwrap_or_default());
-        let is_used = if member == MemberId::OPERATOR
-            && self.batch.requests[usize::from(at)].operation.is_issue()
-        {
-            finder.find_issue(id, since).map(|first| first.is_some())
-        } else {
-            finder.is_id_used(member, id, since)
-        };
-        match is_used {
-            Ok(is_used) => self.found.extend(is_used.then_some(at)),
+        let about = if is_issue(payer, operation) { About::Issue } else { About::AnyUse };
+        let (id, since) = (self.doubtful[nth].1, self.submission.since.unwrap_or_default());
+        Some(Question::Payment { payer, id, about, since })
+    }
+
+    pub(super) fn on_answer(
+        &mut self,
+        at: u16,
+        question: &Question,
+        found: Result<Option<Found<'_>>, Unavailable>,
+    ) -> Option<Question> {
+        if !matches!(question, Question::Payment { about: About::AnyUse | About::Issue, .. }) {
+            self.on_original(at, found);
+            return None;
+        }
+        self.searched += 1;
+        match found {
+            Ok(Some(found)) => {
+                self.on_repeat(at, found);
+                return None;
+            }
+            Ok(None) => {}
             // The sender has said that the id cannot be in that gap.
             Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}
             Err(Unavailable::Missing(_)) => self.has_gap = true,
-            Err(Unavailable::Unfinished) => self.doubtful.push((at, id)),
             Err(_) => self.has_failed = true,
+        }
+        Question::earlier_payment(self.member(), &self.batch.requests[usize::from(at)].operation)
+    }
+
+    /// The first attempt is at hand, so its answer is kept for when the batch is final. One of an earlier timeline is
+    /// looked up again then, since a recovery that this history has yet to learn of may have given it up.
+    fn on_repeat(&mut self, at: u16, found: Found<'_>) {
+        self.found.push(at);
+        if let Found::Attempt(first) = found
+            && let Some(header) = first.header
+            && TimelineId::of(header.cluster, header.term) == self.batch.timeline
+        {
+            let sent = &self.batch.requests[usize::from(at)].operation;
+            let answer = compare(sent, &first, Some(header.rules));
+            self.submission.known.extend(answer.map(|answer| (at, answer)));
         }
     }
 
     /// This history may lag, so a payment that it lacks is not yet said to be absent. The resolver looks
     /// again once the batch is final.
-    fn find_original<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
-        if let Some(at) = self.returns.pop_if(|_| !self.submission.is_abandoned()) {
-            let sent = &self.batch.requests[usize::from(at)].operation;
-            match finder.find_earlier_payment(self.batch.client.member, sent) {
-                Ok(Some(found)) => {
-                    _ = self.batch.annex.originals.insert(at, Evidence::Found(found))
-                }
-                Err(Unavailable::Unfinished) => self.returns.push(at),
-                Ok(None) | Err(_) => {}
+    fn on_original(&mut self, at: u16, found: Result<Option<Found<'_>>, Unavailable>) {
+        match found {
+            Ok(Some(Found::Original(found))) => {
+                self.batch.annex.originals.insert(at, Evidence::Found(found));
             }
+            Err(Unavailable::Expired { .. }) => self.expired.push(at),
+            Ok(_) | Err(_) => {}
         }
     }
 
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
-        let Self { submission, mut batch, doubtful, mut found, has_failed, has_gap, .. } = self;
+        let is_complete = self.searched == self.doubtful.len() && !self.has_failed;
+        let Self { mut submission, mut batch, mut found, expired, has_gap, .. } = self;
         let has_forgotten = history.has_ledger_forgotten_ids();
-        if has_failed || has_gap && has_forgotten || !doubtful.is_empty() {
+        if !is_complete || has_gap && has_forgotten {
             let why =
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
             return Work::Reply(Reply::Retry(submission.call(), why));
@@ -173,7 +210,14 @@ impl IdSearch {
             // The table must cover every height. Execution holds the batch back if it no longer does.
             batch.annex.absent_through = Height(0);
         }
+        for at in expired {
+            let sent = &batch.requests[usize::from(at)].operation;
+            let presented = history.presented(batch.client.member, sent);
+            batch.annex.originals.extend(presented.map(|it| (at, Evidence::Found(it))));
+        }
+        found.sort_unstable();
         batch.annex.repeats = found.into();
+        submission.known.sort_unstable_by_key(|(at, _)| *at);
         Work::Replica(Event::Submit(submission.annexed(&batch)))
     }
 }

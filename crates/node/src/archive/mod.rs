@@ -7,6 +7,7 @@
 mod backfill;
 mod id_search;
 mod prober;
+mod repeats;
 mod resolve;
 
 use std::{io, sync::Arc, time::Duration};

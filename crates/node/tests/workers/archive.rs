@@ -317,6 +317,7 @@ fn repeat(call: u64, heights: impl IntoIterator<Item = u64>) -> (Batch, Unresolv
         weight: 1,
         orderings: 1,
         earlier: Vec::new(),
+        known: Vec::new(),
         interest: Default::default(),
     };
     (batch, unresolved)

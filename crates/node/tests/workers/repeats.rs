@@ -56,6 +56,7 @@ fn repeat(call: u64, batch: &Batch) -> Unresolved {
         weight: 1,
         orderings: 1,
         earlier: Vec::new(),
+        known: Vec::new(),
         interest: Default::default(),
     }
 }

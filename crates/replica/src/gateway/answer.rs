@@ -80,25 +80,26 @@ impl Gateway {
         if effects.first() == Some(&Effect::OtherTimeline) {
             return cx.reply(Reply::Retry(batch.call, Retry::Recovered));
         }
-        let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
-            Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
-            Effect::OverBound => Some(Answer::OverBound),
-            Effect::KeyRevoked => Some(Answer::KeyRevoked),
-            Effect::Denied(denial) => Some(Answer::Denied(denial)),
-            Effect::Suspended => Some(Answer::Suspended),
-            Effect::Mistimed => Some(Answer::Mistimed),
-            Effect::Duplicate | Effect::Retired | Effect::HeldBack(_) => None,
-            Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
-        });
+        let answers = answers_to(first, effects, &batch.known);
         let call = batch.call;
         if let Some(mut answers) = answers.collect::<Option<Vec<_>>>() {
             keep_decisions(&mut answers, &batch.earlier);
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let Submission { bytes: batch, weight, interest, orderings, earlier, .. } = batch;
+            let Submission { bytes: batch, weight, interest, orderings, earlier, known, .. } =
+                batch;
             let (effects, orderings) = (effects.into(), orderings + 1);
-            let job =
-                Unresolved { call, batch, first, effects, weight, orderings, earlier, interest };
+            let job = Unresolved {
+                call,
+                batch,
+                first,
+                effects,
+                weight,
+                orderings,
+                earlier,
+                known,
+                interest,
+            };
             if self.resolving.is_empty() {
                 self.on_resolving(cx.now);
             }
@@ -117,6 +118,31 @@ impl Gateway {
         }
         self.forwarder.renumber(cx.now);
     }
+}
+
+/// The answer to each request of a batch that begins at `first`, unless the history must be searched for it. `known`
+/// is as in a [`Submission`].
+pub fn answers_to(
+    first: Place,
+    effects: &[Effect],
+    known: &[(u16, Answer)],
+) -> impl Iterator<Item = Option<Answer>> {
+    effects.iter().zip(0..).map(move |(effect, at)| match *effect {
+        Effect::Recorded(outcome) => {
+            Some(Answer::Final(outcome, Place { index: first.index + at, ..first }))
+        }
+        Effect::OverBound => Some(Answer::OverBound),
+        Effect::KeyRevoked => Some(Answer::KeyRevoked),
+        Effect::Denied(denial) => Some(Answer::Denied(denial)),
+        Effect::Suspended => Some(Answer::Suspended),
+        Effect::Mistimed => Some(Answer::Mistimed),
+        Effect::Duplicate => {
+            let nth = known.binary_search_by_key(&at, |(position, _)| u32::from(*position));
+            nth.ok().map(|nth| known[nth].1)
+        }
+        Effect::Retired | Effect::HeldBack(_) => None,
+        Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
+    })
 }
 
 /// Restores the decisions of a batch's `earlier` ordering. A key that has been revoked since undoes none of them.

@@ -19,7 +19,7 @@ use std::{
 
 use kestrel_types::{Header, Height, Term};
 
-pub use self::answer::keep_decisions;
+pub use self::answer::{answers_to, keep_decisions};
 pub(crate) use self::forward::{STALLED_AFTER, Target};
 use self::{forward::Forwarder, read::Reads, watch::Watch};
 use crate::{

@@ -70,7 +70,7 @@ impl World {
                     || *height > history.newest()
                     || history.gaps().iter().any(|gap| gap.contains(height))
             }
-            Unavailable::Unreadable(_) | Unavailable::Unfinished => false,
+            Unavailable::Unreadable(_) => false,
         };
         ensure!(is_true, Durable, "replica {replica} cannot read from block {needed} on: {why}");
         Ok(())

@@ -50,12 +50,14 @@ pub use inventory::SegmentFiles;
 use kestrel_types::Height;
 pub use manifest::{HistoryOwner, reassign_history};
 pub use outline::{BlockSource, Outline};
-pub use query::find::{Bookmark, Finder};
+pub use query::find::Finder;
 pub use query::live::{FeedNews, NewBlock};
+pub use query::lookups::{LOOKUP_BYTES, LookupId, Lookups, OnAnswer};
 pub use query::movement::Movement;
 pub use query::page::{Feed, FeedEntry, FeedEvent, FeedQuery, Sent};
 pub use query::payments::{PaymentQuery, Screening};
 pub use query::presented::ProvenPayment;
+pub use query::question::{About, Found, FoundAttempt, Question};
 pub use query::reader::HistoryReader;
 pub use query::statement::{Statement, StatementEntry, StatementQuery};
 pub use repair::lineage::Lineage;
@@ -133,7 +135,4 @@ pub enum Unavailable {
     /// The operating system refused a read. Retryable.
     #[error("{0}")]
     Unreadable(String),
-    /// A [bounded](Finder::bounded) search has more to read. No other call fails so.
-    #[error("the search is not finished")]
-    Unfinished,
 }

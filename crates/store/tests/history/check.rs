@@ -2,7 +2,7 @@
 
 use kestrel_store::{
     HistoryReader, SimDisk,
-    history::{Attempt, PaymentName, PaymentQuery, StatementQuery, Unavailable},
+    history::{About, Attempt, PaymentName, PaymentQuery, Question, StatementQuery, Unavailable},
 };
 use kestrel_types::*;
 
@@ -58,7 +58,9 @@ fn payment(
     let screening = history.screen_ids(payer, [id].into_iter(), Height(0));
     let is_retained = (history.oldest()..=screening.absent_through).contains(&attempt.place.height);
     assert!(!is_retained || screening.doubtful == [0]);
-    assert_eq!(history.finder().find_id(payer, id)?, is_retained.then_some(attempt));
+    let first_use = Question::payment(payer, id, About::FirstUse);
+    let found = history.finder().look_up(first_use, |it| it.to_attempt())?;
+    assert_eq!(found.as_ref(), is_retained.then_some(attempt));
     let query = PaymentQuery {
         reader: payer,
         name: PaymentName::Id(id),

@@ -132,7 +132,7 @@ impl IdIndex {
         if heights.is_empty() { Vec::new() } else { self.known.gaps(&heights).collect() }
     }
 
-    /// The positions of the ids that memory alone cannot rule out, rising. See [`Shared::suspects`].
+    /// The positions of the ids that memory alone cannot rule out, rising. See [`Self::suspects`].
     pub(super) fn screen(
         &self,
         ids: &[Posting],
@@ -148,6 +148,22 @@ impl IdIndex {
         (0..ids.len()).filter(|nth| has_gap || is_doubtful(nth)).collect()
     }
 
+    /// The `retained` heights at which a block may mention this id. Missing blocks of which the index knows nothing are
+    /// included only above `since`.
+    pub(super) fn suspects(
+        &self,
+        id: Posting,
+        retained: RangeInclusive<u64>,
+        since: Height,
+    ) -> Suspects {
+        let (layout, key) = (self.layout, self.layout.key(id));
+        let slice = self.slice(key);
+        let mut heights = self.unknown(&retained, since);
+        heights.extend(slice.lacking.iter().cloned());
+        heights.extend(slice.pending.entries_of(key).flat_map(|it| layout.spans(it, &retained)));
+        Suspects { heights, retained, layout, key, file: slice.file_with(key).cloned() }
+    }
+
     /// About how much of the disk its files take.
     pub(super) fn stored_bytes(&self) -> u64 {
         let files = self.slices.iter().filter_map(|it| it.file.as_ref());
@@ -160,38 +176,43 @@ impl IdIndex {
     }
 }
 
-impl<D: Disk> Shared<D> {
-    /// The `retained` heights at which a block may mention this id, and the bytes that were read to say so. Missing
-    /// blocks of which the index knows nothing are included only above `since`.
-    pub(super) fn suspects(
-        &self,
-        id: Posting,
-        retained: &RangeInclusive<u64>,
-        since: Height,
-    ) -> (RangeInclusiveSet<u64>, usize) {
-        let index = self.id_index.read();
-        let (layout, key) = (index.layout, index.layout.key(id));
-        let slice = index.slice(key);
-        let mut suspects = slice.lacking.clone();
-        suspects.extend(index.unknown(retained, since));
-        let (mut entries, file) =
-            (Vec::from_iter(slice.pending.entries_of(key)), slice.file_with(key).cloned());
-        drop(index);
+/// Where memory says that an id may be, and the file that may know of more.
+pub(super) struct Suspects {
+    heights: Vec<RangeInclusive<u64>>,
+    retained: RangeInclusive<u64>,
+    layout: Layout,
+    key: Key,
+    file: Option<Arc<SliceFile>>,
+}
 
-        let mut bytes = 0;
-        if let Some(file) = file {
-            let pages = file.pages_of(key);
-            bytes = pages.len() * PAGE_BYTES;
-            match file.read(&self.disk, pages) {
-                Ok(read) => entries.extend(read.into_iter().filter(|it| Key::of_entry(*it) == key)),
-                Err(_) => {
-                    self.has_damaged_ids.store(true, Ordering::Release);
-                    suspects.insert(0..=*retained.end());
-                }
+impl Suspects {
+    pub(super) fn bytes_to_read(&self) -> usize {
+        self.file.as_ref().map_or(0, |file| file.pages_of(self.key).len() * PAGE_BYTES)
+    }
+
+    /// All the heights, rising and apart.
+    pub(super) fn read<D: Disk>(self, shared: &Shared<D>) -> Vec<RangeInclusive<u64>> {
+        let Self { mut heights, retained, layout, key, file } = self;
+        let file =
+            file.map(|file| (file.pages_of(key), file)).filter(|(pages, _)| !pages.is_empty());
+        match file.map(|(pages, file)| file.read(&shared.disk, pages)) {
+            Some(Ok(entries)) => {
+                let own = entries.into_iter().filter(|entry| Key::of_entry(*entry) == key);
+                heights.extend(own.flat_map(|entry| layout.spans(entry, &retained)));
             }
+            Some(Err(_)) => {
+                shared.has_damaged_ids.store(true, Ordering::Release);
+                heights = vec![retained.clone()];
+            }
+            None => {}
         }
-        suspects.extend(entries.into_iter().flat_map(|entry| layout.spans(entry, retained)));
-        suspects.remove(0..=retained.start().saturating_sub(1));
-        (suspects, bytes)
+        for run in &mut heights {
+            *run = *run.start().max(retained.start())..=*run.end().min(retained.end());
+        }
+        heights.retain(|run| !run.is_empty());
+        if heights.len() > 1 {
+            heights = RangeInclusiveSet::from_iter(heights).into_iter().collect();
+        }
+        heights
     }
 }

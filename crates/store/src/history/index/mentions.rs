@@ -25,6 +25,7 @@ const GROUPS: usize = 4096;
 /// How many members a block's repeats are told apart for.
 const SEEN_MEMBERS: usize = 512;
 const CHUNK_POSTINGS: usize = 4096;
+const SIEVE_SLOTS: usize = 4096;
 
 /// What can be looked up. Another kind needs only a variant here and a line in [`Postings::add`].
 /// If members can choose its values, hash it with a secret, or they could crowd one bucket.
@@ -69,6 +70,8 @@ impl Key {
 pub(in crate::history) struct Posting(u64);
 
 impl Posting {
+    pub(in crate::history) const MAX: Self = Self((1 << POSTING_BITS) - 1);
+
     /// That of these 47 bits, at position zero.
     #[inline]
     pub(super) fn of_hash(hash: u64) -> Self {
@@ -238,6 +241,31 @@ impl Postings {
         for postings in buckets.chain(self.newest.chunks(64).filter(may_hold)) {
             let own = postings.iter().filter(|one| top(one) == top(&key));
             found.extend(own.map(|one| one.counted_from(first)).filter(|one| range.contains(one)));
+        }
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+
+    /// The keys that share a bucket with this one.
+    pub(in crate::history) fn bucket_of(key: Posting) -> RangeInclusive<Posting> {
+        let rest = Posting::MAX.0 / BUCKETS as u64;
+        Posting(key.0 & !rest)..=Posting(key.0 | rest)
+    }
+
+    /// As [`range`](Self::range), for rising keys of one bucket, in one pass over it.
+    pub(in crate::history) fn among(&self, first: Height, keys: &[Posting]) -> Vec<Posting> {
+        let Some(bucket) = keys.first().map(|key| key.share_of(BUCKETS)) else { return Vec::new() };
+        // Nearly every posting is ruled out by one look here.
+        let mut may_hold = [false; SIEVE_SLOTS];
+        let slot = |posting: &Posting| posting.hash() as usize % SIEVE_SLOTS;
+        keys.iter().for_each(|key| may_hold[slot(key)] = true);
+        let mut found = Vec::new();
+        let buckets = self.chunks.iter().map(|(_, chunk)| chunk.get(bucket));
+        for postings in buckets.chain([&self.newest[..]]) {
+            let is_own =
+                |one: &&Posting| may_hold[slot(one)] && keys.binary_search(&one.at(0)).is_ok();
+            found.extend(postings.iter().filter(is_own).map(|one| one.counted_from(first)));
         }
         found.sort_unstable();
         found.dedup();

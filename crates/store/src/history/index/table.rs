@@ -184,7 +184,8 @@ impl<R: Row> Cursor<R> {
         while let Some(target) = next.filter(|next| next <= range.end()) {
             let rows;
             (rows, next) = self.leaf(target, read)?;
-            found.extend(rows.iter().filter(|row| range.contains(row)));
+            let rows = &rows[rows.partition_point(|row| row < range.start())..];
+            found.extend(rows.iter().take_while(|row| *row <= range.end()));
         }
         Ok(found)
     }

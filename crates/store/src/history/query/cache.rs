@@ -30,6 +30,8 @@ pub(in crate::history) struct Decoded {
     /// If it is an excerpt: see [`Excerpt`].
     indexes: Option<Vec<u32>>,
     skimmed: usize,
+    /// The size of the whole block.
+    stored_bytes: usize,
     /// The index of each batch's first request.
     batch_starts: Vec<u32>,
     /// The owner of each account whose balance changed.
@@ -61,6 +63,7 @@ impl Decoded {
         let batch_starts = sizes.scan(0, |next, size| Some(std::mem::replace(next, *next + size)));
         Self {
             batch_starts: batch_starts.collect(),
+            stored_bytes: block.executed.block.bytes.len(),
             block,
             indexes: None,
             skimmed: 0,
@@ -69,9 +72,11 @@ impl Decoded {
         }
     }
 
-    pub(super) fn of_excerpt(Excerpt { executed, indexes, skimmed }: Excerpt) -> Self {
+    pub(super) fn of_excerpt(
+        Excerpt { executed, indexes, skimmed, stored_bytes }: Excerpt,
+    ) -> Self {
         let block = FinalBlock { executed: Arc::new(executed), certificate: None };
-        Self { indexes: Some(indexes), skimmed, ..Self::new(block) }
+        Self { indexes: Some(indexes), skimmed, stored_bytes, ..Self::new(block) }
     }
 
     /// Where the request or the event at this index stands in the log.
@@ -99,6 +104,11 @@ impl Decoded {
     /// The work of making it, in requests decoded.
     pub(super) fn cost(&self) -> usize {
         self.requests() + self.skimmed.div_ceil(SKIMS_PER_DECODE)
+    }
+
+    /// The size of the block's requests, even if this is an excerpt.
+    pub(super) fn stored_bytes(&self) -> usize {
+        self.stored_bytes
     }
 
     /// About how much memory it takes.

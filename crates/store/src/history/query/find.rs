@@ -1,127 +1,141 @@
-//! Finding the first attempt of a request, for a retry or a question about its status.
+//! The reads that [lookups](super::lookups) make, and looking up one thing alone.
 
-use std::mem;
+use std::sync::Arc;
 
-use hashbrown::{HashMap, HashSet};
-use kestrel_types::{
-    AccountId, ClientId, Height, MemberId, OfferEnd, Original, PaymentId, Place, RulesVersion, Seq,
+use hashbrown::HashSet;
+use kestrel_types::{ClientId, Details, Height, MemberId, PaymentId, Seq};
+
+use super::{
+    cache::Decoded,
+    lookups::Lookups,
+    question::{About, Found, Name, Question},
+    search::{Search, Source},
+    visit::Visit,
 };
-
-use super::visit::Visit;
 use crate::{
     Disk,
     history::{
-        HistoryReader, Unavailable,
-        segment::piece::{Attempt, Attempts},
+        Attempt, HistoryReader, Unavailable, id_index::Suspects, index::mentions::Posting,
+        segment::excerpt::Interest,
     },
 };
 
-/// What a lookup counts for even if it reads nothing.
-const LOOKUP_BYTES: usize = 64;
+/// What a step of a lookup counts for even if it reads nothing.
+const STEP_BYTES: usize = 64;
+/// What going through one bucket of an index in memory counts for.
+const BUCKET_BYTES: usize = 8 << 10;
 
-/// The attempts of one payer in one block.
-pub(super) type AttemptsById = HashMap<(MemberId, PaymentId), Attempt>;
-
-/// The ids of one payer that one block mentions.
-pub(super) type UsedIds = HashSet<(MemberId, PaymentId)>;
-
-/// How and where the offers to one payee ended in one block, by payer, payee and id.
-pub(super) type OfferEnds = HashMap<(MemberId, MemberId, PaymentId), (OfferEnd, Place)>;
-
-/// What one member paid another in one block, by payer, payee, id, paying account and receiving account.
-pub(super) type Originals =
-    HashMap<(MemberId, MemberId, PaymentId, AccountId, AccountId), Original>;
-
-/// Where a search for a payment id has stopped. The default is the start of a search.
-#[derive(Debug, Default)]
-pub struct Bookmark {
-    /// The blocks below this height have been searched.
-    pub(super) next: Height,
-    /// The highest of those that was missing.
-    pub(super) missing: Option<Height>,
-}
-
-/// Looks up one number after another. It keeps what it last read, so the numbers of one batch cost
-/// little more than the first of them. It also keeps files open, so it should not live long.
+/// Reads for lookups. It keeps files open and the last pages of their tables, so it should not live long.
 pub struct Finder<'a, D: Disk> {
     pub(super) visit: Visit<'a, D>,
-    /// Those of the piece in which the last number was found.
-    attempts: Attempts,
-    /// Those of the block in which the last payment id was found.
-    pub(super) by_id: AttemptsById,
-    /// Likewise for a gateway's search.
-    pub(super) used_ids: UsedIds,
-    /// Those of the block in which the last end of an offer was found.
-    pub(super) offer_ends: OfferEnds,
-    /// Those of the block in which the last returned payment was found.
-    pub(super) originals: Originals,
-    pub(super) lookups: usize,
-    /// The size of the blocks that it has gone through whole.
-    pub(super) scanned_bytes: usize,
-    /// The [cost](Self::cost) after which a search for a payment id stops.
-    pub(super) search_bytes_max: usize,
-    /// Where the next such search begins.
-    pub(super) start: Bookmark,
-    /// Where the last one stopped, if it is unfinished.
-    pub(super) stop: Bookmark,
+    /// The part of its cost that the visit does not count.
+    scanned_bytes: usize,
+    /// Whether a block that is often needed goes into the readers' cache. That suits lookups that come one by one.
+    fills_cache: bool,
 }
 
 impl<D: Disk> Finder<'_, D> {
     /// The work that it has done, in bytes read. Each read counts for a page of the disk at least.
     pub fn cost(&self) -> usize {
-        self.visit.cost() + self.lookups * LOOKUP_BYTES + self.scanned_bytes
+        self.visit.cost() + self.scanned_bytes
     }
 
-    /// Runs `look_up`, which may search for one payment id. Any number of blocks can mention an id, so that search
-    /// fails as [`Unavailable::Unfinished`] once it has cost `bytes_max`. The same lookup with the same `bookmark`
-    /// then goes on from there, in any finder.
-    pub fn bounded<T>(
+    /// Answers one question, and makes of what is found whatever `keep` does.
+    pub fn look_up<T>(
         &mut self,
-        bytes_max: usize,
-        bookmark: &mut Bookmark,
-        look_up: impl FnOnce(&mut Self) -> T,
-    ) -> T {
-        (self.search_bytes_max, self.start) = (bytes_max, mem::take(bookmark));
-        let result = look_up(self);
-        (self.search_bytes_max, self.start) = (usize::MAX, Bookmark::default());
-        *bookmark = mem::take(&mut self.stop);
-        result
+        question: Question,
+        keep: impl Fn(Found<'_>) -> Option<T>,
+    ) -> Result<Option<T>, Unavailable> {
+        let (mut lookups, mut answer) = (Lookups::default(), None);
+        let ids = lookups.ask(self, &[((), question)]);
+        self.fills_cache = true;
+        lookups.serve(self, &ids, usize::MAX, &mut |(), _, found| {
+            answer = Some(found.map(|found| found.and_then(&keep)));
+            None
+        });
+        self.fills_cache = false;
+        answer.expect("a lookup that may cost anything is answered")
     }
 
-    /// The request that used up this number. `None` means that the whole history is here and holds
-    /// none. If it was not found and the history is not whole, the error says which way.
-    pub fn find(&mut self, client: ClientId, seq: Seq) -> Result<Option<&Attempt>, Unavailable> {
-        self.lookups += 1;
-        if self.attempts.get(client, seq).is_none() {
-            self.attempts = self.search(client, seq)?.unwrap_or_default();
+    /// Asks for [any use](About::AnyUse) of an id that was first sent after the height `since`.
+    pub fn is_id_used(
+        &mut self,
+        payer: MemberId,
+        id: PaymentId,
+        since: Height,
+    ) -> Result<bool, Unavailable> {
+        let question = Question::Payment { payer, id, about: About::AnyUse, since };
+        Ok(self.look_up(question, |_| Some(()))?.is_some())
+    }
+
+    /// The details of the offer that was accepted at this height. `None` means that the offer is past retention.
+    pub(super) fn find_offer_details(
+        &mut self,
+        payer: MemberId,
+        id: PaymentId,
+        accepted_at: Height,
+    ) -> Result<Option<Option<Details>>, Unavailable> {
+        self.look_up(Question::payment(payer, id, About::Details(accepted_at)), |found| {
+            if let Found::Details(details) = found { Some(details.cloned()) } else { None }
+        })
+    }
+
+    pub(super) fn count_step(&mut self) {
+        self.scanned_bytes += STEP_BYTES;
+    }
+
+    /// Counts the scan of a bucket that has given these rows.
+    pub(super) fn count_scan(&mut self, rows: &[Posting]) {
+        self.scanned_bytes += BUCKET_BYTES + size_of_val(rows);
+    }
+
+    /// Asks the index of all ids about a new search, unless that takes a read.
+    pub(super) fn ask_memory(&self, search: &mut Search) {
+        if let Some(suspects) = self.suspects(search).filter(|it| it.bytes_to_read() == 0) {
+            self.take_suspects(search, suspects);
         }
-        let found = self.attempts.get(client, seq);
-        let needed = found.map_or(Height(1), |attempt| attempt.place.height);
-        self.visit.shared.catalog.read().require_retained(needed).map(|()| found)
     }
 
-    /// The rules that executed the block at this height.
-    pub fn rules_at(&mut self, height: Height) -> Result<RulesVersion, Unavailable> {
-        let executed = &self.visit.decoded(height)?.block.executed;
-        self.scanned_bytes += executed.block.bytes.len();
-        Ok(executed.header.rules)
+    /// Asks it even so.
+    pub(super) fn ask_index(&mut self, search: &mut Search) {
+        let suspects = self.suspects(search).expect("only a payment waits for a slice");
+        self.scanned_bytes += suspects.bytes_to_read();
+        self.take_suspects(search, suspects);
     }
 
-    /// Starts with the newest segment, which is where nearly every retry ends.
-    fn search(&mut self, client: ClientId, seq: Seq) -> Result<Option<Attempts>, Unavailable> {
+    fn suspects(&self, search: &Search) -> Option<Suspects> {
+        let Question::Payment { since, .. } = search.question else { return None };
+        let retained = self.visit.shared.catalog.read().retained_with_ids();
+        Some(self.visit.shared.id_index.read().suspects(search.key, retained, since))
+    }
+
+    fn take_suspects(&self, search: &mut Search, suspects: Suspects) {
+        search.on_suspects(suspects.read(self.visit.shared).into_iter());
+        search.advance(&self.visit.shared.catalog.read());
+    }
+
+    /// Finds the piece in which a number was used. It starts with the newest segment, where nearly every retry ends.
+    pub(super) fn find_piece(&mut self, search: &mut Search) {
+        let Question::Number(client, seq) = search.question else {
+            unreachable!("only a number waits for the tables of runs")
+        };
         let catalog = &self.visit.shared.catalog;
         let (mut next, mut doubt) = (catalog.read().newest(), None);
         loop {
             next = self.visit.skip_down(client, seq, next);
             if next == Height(0) {
-                return doubt.map_or(Ok(None), Err);
+                search.source = Source::End;
+                return doubt.into_iter().for_each(|why| search.fail(why));
             }
             next = match self.visit.piece_of(client, seq, next) {
                 Ok((summary, Some(place))) => {
-                    return self.visit.attempts(&summary, place).map(Some);
+                    search.source = Source::Piece(summary.serial, place, summary.first);
+                    return;
                 }
                 Ok((summary, None)) => summary.first.previous(),
-                Err(expired @ Unavailable::Expired { .. }) => return Err(doubt.unwrap_or(expired)),
+                Err(expired @ Unavailable::Expired { .. }) => {
+                    return search.fail(doubt.unwrap_or(expired));
+                }
                 Err(error) => {
                     doubt = Some(error);
                     catalog.read().held_below(next).min(next.previous())
@@ -129,28 +143,39 @@ impl<D: Disk> Finder<'_, D> {
             };
         }
     }
+
+    /// A block, or as much of it as is about these payments.
+    pub(super) fn block_for(
+        &mut self,
+        height: Height,
+        names: &HashSet<Name>,
+    ) -> Result<Arc<Decoded>, Unavailable> {
+        let (shared, interest) = (self.visit.shared, Interest::Payments(names));
+        shared.catalog.read().require_retained(height)?;
+        if self.fills_cache {
+            let block = self.visit.decoded_for(height, Some(&interest))?;
+            self.scanned_bytes += block.stored_bytes();
+            return Ok(block);
+        }
+        let stored = self.visit.stored(height)?;
+        self.scanned_bytes += stored.size();
+        let block = match stored.excerpt(&interest) {
+            Some(excerpt) => Decoded::of_excerpt(excerpt),
+            None => Decoded::new(stored.decode().ok_or(Unavailable::Missing(height))?),
+        };
+        Ok(Arc::new(block))
+    }
 }
 
 impl<D: Disk> HistoryReader<D> {
-    /// For looking up many numbers.
+    /// For looking things up.
     pub fn finder(&self) -> Finder<'_, D> {
-        Finder {
-            visit: self.visit(),
-            attempts: Attempts::default(),
-            by_id: AttemptsById::new(),
-            used_ids: UsedIds::new(),
-            offer_ends: OfferEnds::new(),
-            originals: Originals::new(),
-            lookups: 0,
-            scanned_bytes: 0,
-            search_bytes_max: usize::MAX,
-            start: Bookmark::default(),
-            stop: Bookmark::default(),
-        }
+        Finder { visit: self.visit(), scanned_bytes: 0, fills_cache: false }
     }
 
-    /// Looks up one number: see [`Finder::find`].
+    /// The request that used up this number. `None` means that the whole history is here and holds
+    /// none. If it was not found and the history is not whole, the error says which way.
     pub fn find(&self, client: ClientId, seq: Seq) -> Result<Option<Attempt>, Unavailable> {
-        Ok(self.finder().find(client, seq)?.cloned())
+        self.finder().look_up(Question::Number(client, seq), |found| found.to_attempt())
     }
 }

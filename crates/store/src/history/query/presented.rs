@@ -61,7 +61,7 @@ impl Presented {
     }
 
     /// The payment that a return or a notice of `sender` is about.
-    pub(super) fn find(&self, sender: MemberId, operation: &Operation) -> Option<Original> {
+    fn find(&self, sender: MemberId, operation: &Operation) -> Option<Original> {
         let name = operation.earlier_payment()?;
         let fits = |it: &&ProvenPayment| match operation.inner() {
             Operation::Return(sent) => {
@@ -80,5 +80,10 @@ impl<D: Disk> HistoryReader<D> {
     /// Lets `member`'s next returns and notices find a payment that is past retention. The caller has checked its receipt.
     pub fn present(&self, member: MemberId, payment: ProvenPayment) {
         self.shared.presented.lock().add(member, payment);
+    }
+
+    /// The payment that a return or a notice of `sender` names, if that member has presented it.
+    pub fn presented(&self, sender: MemberId, operation: &Operation) -> Option<Original> {
+        self.shared.presented.lock().find(sender, operation)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
+use hashbrown::HashSet;
 use kestrel_types::{ClientId, Height, Seq};
 
 use super::{
@@ -209,8 +210,7 @@ impl<'a, D: Disk> Visit<'a, D> {
         }
         while from <= through {
             if let Some(further) = self.spanning(from).iter().find_map(|skip| {
-                let found = self.id_postings(skip.serial, skip.tables.ids, postings);
-                let found = found.map_err(|error| self.report(skip.serial, from, &error)).ok()?;
+                let found = self.id_postings(skip.serial, skip.tables.ids, postings, from).ok()?;
                 let children = found.iter().filter_map(|one| skip.child(one.position()));
                 let next =
                     children.filter(|child| *child.end() >= from).map(|it| *it.start()).min();
@@ -231,8 +231,7 @@ impl<'a, D: Disk> Visit<'a, D> {
                 }
                 &Stage::Sealed { tables, .. } => {
                     drop(catalog);
-                    let found = self.id_postings(serial, tables.ids, postings);
-                    found.map_err(|error| self.report(serial, from, &error))?
+                    self.id_postings(serial, tables.ids, postings, from)?
                 }
             };
             let heights = found.iter().map(|one| Height(first.0 + u64::from(one.position())));
@@ -248,15 +247,35 @@ impl<'a, D: Disk> Visit<'a, D> {
         Ok(None)
     }
 
-    fn id_postings(
+    /// The rows in a range of a table of ids, whose segment or skip index has this height.
+    pub(super) fn id_postings(
         &mut self,
         serial: Serial,
         table: Option<Root>,
         range: &RangeInclusive<Posting>,
-    ) -> io::Result<Vec<Posting>> {
+        height: Height,
+    ) -> Result<Vec<Posting>, Unavailable> {
         let Some(root) = table else { return Ok(Vec::new()) };
         let cursor = self.ids.entry(serial).or_insert_with(|| Cursor::new(root));
-        cursor.range(range.clone(), &mut self.files.pages(serial))
+        let found = cursor.range(range.clone(), &mut self.files.pages(serial));
+        found.map_err(|error| self.report(serial, height, &error))
+    }
+
+    /// Reads the page of such a table in which this key belongs, and says which keys do.
+    pub(super) fn keys_beside(
+        &mut self,
+        serial: Serial,
+        table: Option<Root>,
+        key: Posting,
+        height: Height,
+    ) -> Result<RangeInclusive<Posting>, Unavailable> {
+        let Some(root) = table else { return Ok(Posting::default()..=Posting::MAX) };
+        let cursor = self.ids.entry(serial).or_insert_with(|| Cursor::new(root));
+        let keys = cursor.leaf(key, &mut self.files.pages(serial)).map(|(rows, next)| {
+            let first = rows.first().map_or(key, |first| key.min(*first));
+            first..=next.unwrap_or(Posting::MAX)
+        });
+        keys.map_err(|error| self.report(serial, height, &error))
     }
 
     /// The segment that holds this height, and its piece in which the number was used, if any.
@@ -279,27 +298,28 @@ impl<'a, D: Disk> Visit<'a, D> {
         Ok((summary, place.map_err(|error| self.report(serial, height, &error))?))
     }
 
-    /// The attempts in a piece that [`Visit::piece_of`] named.
+    /// The attempts with these numbers, in a piece that [`Visit::piece_of`] named in the segment of this height.
     pub(in crate::history) fn attempts(
         &mut self,
-        of: &Summary,
+        (serial, height): (Serial, Height),
         place: u32,
+        numbers: &HashSet<(ClientId, Seq)>,
     ) -> Result<Attempts, Unavailable> {
         let catalog = self.shared.catalog.read();
-        let segment = catalog.segment(of.last)?;
+        let segment = catalog.segment(height)?;
         let summary = segment.summary;
-        if summary.serial != of.serial {
-            return Err(Unavailable::Missing(of.last));
+        if summary.serial != serial {
+            return Err(Unavailable::Missing(height));
         }
         let kept = segment.index().map(|index| index.piece(&summary, place));
         drop(catalog);
         let read = || {
-            let from_file = || index::read_piece(self.files.index(of.serial)?, &summary, place);
+            let from_file = || index::read_piece(self.files.index(serial)?, &summary, place);
             let piece = kept.unwrap_or_else(from_file)?;
             self.files.cost += piece.bytes();
-            piece.read(self.files.blocks(of.serial)?, &summary)
+            piece.read(self.files.blocks(serial)?, &summary, numbers)
         };
-        read().map_err(|error| self.report(of.serial, of.last, &error))
+        read().map_err(|error| self.report(serial, summary.last, &error))
     }
 
     /// Asks the disk for these blocks of one segment all at once, the last first. Errors are left for the reads.

@@ -7,8 +7,7 @@
 use hashbrown::HashSet;
 use kestrel_types::{
     AccountId, Batch, Block, Body, ClientId, Effect, Executed, Gist, Header, LedgerEvent, MemberId,
-    Opening, Request, Skimmed,
-    codec::{self, take_number},
+    Opening, PaymentId, Request, Skimmed, codec::take_number,
 };
 use memchr::memmem::Finder;
 
@@ -28,6 +27,8 @@ pub(in crate::history) enum Interest<'a> {
     Account(AccountId),
     /// The requests that hold these bytes, with their events.
     Bytes(&'a Finder<'a>),
+    /// Whatever is about the payments of these payers and ids.
+    Payments(&'a HashSet<(MemberId, PaymentId)>),
 }
 
 /// A smaller block, with the whole one's header and no bytes.
@@ -37,6 +38,8 @@ pub(in crate::history) struct Excerpt {
     pub(in crate::history) indexes: Vec<u32>,
     /// How many requests the whole block has.
     pub(in crate::history) skimmed: usize,
+    /// Their size.
+    pub(in crate::history) stored_bytes: usize,
 }
 
 impl Interest<'_> {
@@ -46,7 +49,7 @@ impl Interest<'_> {
         match self {
             Self::Events(member) | Self::Feed(member) => parties.contains(member),
             Self::Account(account) => moved.contains(account),
-            Self::Bytes(_) => false,
+            Self::Bytes(_) | Self::Payments(_) => false,
         }
     }
 
@@ -59,6 +62,7 @@ impl Interest<'_> {
             (Self::Feed(_), Gist::Transfer { to, .. }) => own.contains(to),
             (Self::Account(account), Gist::Transfer { from, to }) => [from, to].contains(&account),
             (Self::Bytes(finder), _) => finder.find(request.bytes).is_some(),
+            (Self::Payments(names), _) => request.payment().is_some_and(|it| names.contains(&it)),
             _ => false,
         }
     }
@@ -102,7 +106,7 @@ impl Excerpt {
             }
             _ => HashSet::new(),
         };
-        let mut excerpt = Self::empty(header, requests.len());
+        let mut excerpt = Self::empty(header, requests.len(), block.bytes.len());
         for ((index, skimmed), effect) in (0..).zip(requests).zip(effects) {
             if !interest.wants_request(&skimmed, &own)
                 && let Some(rest) = interest.skip_event(&skimmed, effect, bytes)
@@ -110,20 +114,17 @@ impl Excerpt {
                 bytes = rest;
                 continue;
             }
-            let request = match skimmed.gist {
-                Gist::Other(request) => *request,
-                _ => codec::decode(skimmed.bytes).ok()?,
-            };
+            let (client, request) = (skimmed.client, skimmed.decode()?);
             if results::closes_day(&request.operation, effect) {
                 return None;
             }
-            let (place, own_index) = ((index, skimmed.client.member), excerpt.indexes.len() as u32);
+            let (place, own_index) = ((index, client.member), excerpt.indexes.len() as u32);
             let event = events::caused(place, &request.operation, effect, &currencies, &mut bytes);
             excerpt
                 .executed
                 .events
                 .extend(event.ok()?.map(|it| LedgerEvent { index: own_index, ..it }));
-            excerpt.add_request(index, skimmed.client, request, effect);
+            excerpt.add_request(index, client, request, effect);
         }
         let uncaused = events::uncaused(excerpt.indexes.len() as u32, &mut bytes).ok()?;
         excerpt.indexes.extend((excerpt.skimmed as u32..).take(uncaused.len()));
@@ -134,7 +135,7 @@ impl Excerpt {
         Some(excerpt)
     }
 
-    fn empty(header: Header, skimmed: usize) -> Self {
+    fn empty(header: Header, skimmed: usize, stored_bytes: usize) -> Self {
         let executed = Executed {
             block: Block { id: header.id(), bytes: Default::default() },
             body: Body::default(),
@@ -145,7 +146,7 @@ impl Excerpt {
             events: Vec::new(),
             close: None,
         };
-        Self { executed, indexes: Vec::new(), skimmed }
+        Self { executed, indexes: Vec::new(), skimmed, stored_bytes }
     }
 
     fn add_request(&mut self, index: u32, client: ClientId, request: Request, effect: Effect) {

@@ -6,8 +6,10 @@
 
 use std::{io, ops::Range};
 
+use hashbrown::HashSet;
 use kestrel_types::{
-    Batch, ClientId, Effect, Executed, Height, Operation, Outcome, Place, Seq, Timestamp, codec,
+    Batch, ClientId, Effect, Executed, Height, Operation, Outcome, Place, RulesVersion, Seq,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,8 +51,7 @@ pub(in crate::history) struct Piece {
     unusual: Vec<(u32, Effect)>,
 }
 
-/// The attempts of a piece, sorted.
-#[derive(Default)]
+/// Some attempts of a piece, sorted.
 pub(in crate::history) struct Attempts(Vec<((ClientId, Seq), Attempt)>);
 
 impl Attempts {
@@ -104,11 +105,12 @@ impl Piece {
         self.length as usize
     }
 
-    /// Reads it from the file of this segment's blocks.
+    /// Reads it from the file of this segment's blocks, and decodes the requests that have these numbers.
     pub(in crate::history) fn read(
         &self,
         file: &impl File,
         segment: &Summary,
+        numbers: &HashSet<(ClientId, Seq)>,
     ) -> io::Result<Attempts> {
         if self.length > segment.bytes {
             return Err(damaged());
@@ -116,26 +118,26 @@ impl Piece {
         let bytes = file.read_vec(self.offset.into(), self.bytes())?;
         let secret = segment.salt.tag(self.offset as usize);
         let sound = Some(bytes).filter(|bytes| keyed_checksum(secret, bytes) == self.checksum);
-        sound.and_then(|bytes| self.decode(&bytes)).ok_or_else(damaged)
+        sound.and_then(|bytes| self.decode(&bytes, numbers)).ok_or_else(damaged)
     }
 
-    fn decode(&self, mut bytes: &[u8]) -> Option<Attempts> {
+    fn decode(&self, mut bytes: &[u8], numbers: &HashSet<(ClientId, Seq)>) -> Option<Attempts> {
         let (mut skips, mut unusual) =
             (self.skips.iter().peekable(), self.unusual.iter().peekable());
         let (mut attempts, mut batches, mut requests) = (Vec::new(), 0, 0);
+        let mut skimmed = Vec::new();
         while !bytes.is_empty() {
-            let batch: Batch;
-            (batch, bytes) = codec::decode_prefix(bytes).ok()?;
-            attempts.reserve(batch.requests.len());
-            for request in batch.requests {
+            Batch::skim(&mut bytes, RulesVersion::NEWEST, &mut skimmed)?;
+            for request in skimmed.drain(..) {
                 let effect = unusual.next_if(|one| one.0 == requests).map_or(USUAL, |one| one.1);
                 if let Effect::Recorded(outcome) = effect
                     && let Some(seq) = request.number()
+                    && numbers.contains(&(request.client, seq))
                 {
-                    let index = self.index.checked_add(requests)?;
+                    let (client, index) = (request.client, self.index.checked_add(requests)?);
                     let (place, time) = (Place { height: self.height, index }, self.time);
-                    let attempt = Attempt { place, time, outcome, operation: request.operation };
-                    attempts.push(((batch.client, seq), attempt));
+                    let operation = request.decode()?.operation;
+                    attempts.push(((client, seq), Attempt { place, time, outcome, operation }));
                 }
                 requests += 1;
             }
