@@ -210,7 +210,11 @@ impl Backlog {
                 if waiting.is_done() {
                     self.finish(number, history, out);
                 } else {
+                    let is_first = chosen.is_empty();
                     chosen.extend(&waiting.lookups);
+                    if is_first {
+                        self.count_turn(member, number);
+                    }
                 }
                 from = number + 1;
                 if chosen.len() >= if serves_oldest { BATCH_REQUESTS_MAX } else { 1 } {
@@ -235,16 +239,18 @@ impl Backlog {
     }
 
     /// The member's oldest batch whose number is at least `from`, or else the one that has had the fewest turns.
-    fn next_batch(&mut self, member: MemberId, is_oldest: bool, from: u64) -> Option<u64> {
-        let queue = self.queues.get_mut(&member)?;
-        if is_oldest {
-            return queue.by_age.range(from..).next().copied();
-        }
-        let (turns, number) = queue.by_turns.pop_first()?;
-        let turns = turns.saturating_add(1);
-        queue.by_turns.insert((turns, number));
-        self.batches.get_mut(&number)?.turns = turns;
-        Some(number)
+    fn next_batch(&self, member: MemberId, is_oldest: bool, from: u64) -> Option<u64> {
+        let Queue { by_age, by_turns, .. } = &self.queues[&member];
+        if is_oldest { by_age.range(from..).next() } else { by_turns.first().map(|it| &it.1) }
+            .copied()
+    }
+
+    fn count_turn(&mut self, member: MemberId, number: u64) {
+        let by_turns = &mut self.queues.get_mut(&member).expect("it has the turn").by_turns;
+        let turns = &mut self.batches.get_mut(&number).expect("it was just chosen").turns;
+        by_turns.remove(&(*turns, number));
+        *turns = turns.saturating_add(1);
+        by_turns.insert((*turns, number));
     }
 
     fn finish<D: Disk>(

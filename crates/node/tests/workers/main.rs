@@ -1,6 +1,7 @@
 //! Booting and the workers over a simulated disk, with the test in the replica's place.
 
 mod archive;
+mod backlogs;
 mod boot;
 mod builds;
 mod excerpts;
@@ -9,6 +10,7 @@ mod fetch;
 mod floor;
 mod forged;
 mod layers;
+mod lookups;
 mod probes;
 mod repeats;
 mod rig;
