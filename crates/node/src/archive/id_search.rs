@@ -4,8 +4,9 @@
 //! other id goes to the [`Prober`](super::Prober), which rules out nearly all the rest with one read each. What is
 //! left goes to the [`Resolver`](super::Resolver), as does a batch with a return, whose payment must be read.
 //!
-//! An id is new only if this search and the ledger's table together cover every height above its `since`, or every
-//! height if it has none. Any other is marked as a repeat, so it gets its first outcome or is too old.
+//! An id is new only if this search and the ledger's table together cover every height. Its sender's `since` stands in
+//! only for blocks that nobody can search: those past retention, and those that every replica has lost. Any other id is
+//! marked as a repeat, so it gets its first outcome or is too old.
 
 use std::mem;
 
@@ -158,8 +159,6 @@ impl IdSearch {
                 return None;
             }
             Ok(None) => {}
-            // The sender has said that the id cannot be in that gap.
-            Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}
             Err(Unavailable::Missing(_)) => self.has_gap = true,
             Err(_) => self.has_failed = true,
         }

@@ -766,3 +766,42 @@ fn a_block_that_a_peer_keeps_without_a_certificate_is_not_too_old() {
     let is_too_old = matches!(own, Err(Unavailable::Expired { .. }));
     assert!(!is_too_old, "R3: it says too old of a block that a peer keeps");
 }
+
+/// Whether a new id that was first sent after block 99 is known to be new.
+fn takes_a_late_since(archive: &Archive) -> bool {
+    let (payer, id, since) = (MemberId(1), PaymentId([1; 16]), Height(99));
+    let is_screened = archive.reader.screen_ids(payer, [id].into_iter(), since).doubtful.is_empty();
+    let is_used = archive.reader.finder().is_id_used(payer, id, since);
+    assert!(matches!(is_used, Ok(false) | Err(Unavailable::Missing(_))));
+    assert_eq!(is_screened, is_used.is_ok());
+    is_screened
+}
+
+/// That `since` may be later than the id's first attempt, which would then be paid again.
+#[test]
+fn a_since_passes_over_a_gap_only_once_every_other_voter_has_said_that_it_lacks_it() {
+    let holed = || Archive::holding((1..=78).chain(81..=99));
+    let mut archives = [holed(), holed(), holed()];
+    assert!(!takes_a_late_since(&archives[0]));
+    run(&mut archives, |flying| flying.retain(|it| !is_to(2, it)));
+    assert!(!takes_a_late_since(&archives[0]), "a silent peer may have the blocks");
+    for _ in 0..100 {
+        archives[0].now += TICK;
+        let tick = Tick { now: archives[0].now, peers: vec![route(0, 1)] };
+        for Envelope { route, message, .. } in archives[0].send(ArchiveJob::Tick(tick)) {
+            let Message::Archive(ask) = message else { panic!("{message:?}") };
+            for reply in archives[1].send(ArchiveJob::Message(route.reversed(), ask)) {
+                let Message::Archive(note) = reply.message else { panic!("{reply:?}") };
+                archives[0].send(ArchiveJob::Message(reply.route.reversed(), note));
+            }
+        }
+    }
+    assert!(!takes_a_late_since(&archives[0]), "so may one that is down");
+    run(&mut archives, |_| {});
+    assert!(archives.iter().all(takes_a_late_since));
+
+    // Block 79 has no certificate, so its keeper cannot supply it, and only that keeper can rule an id out.
+    let mut archives = [holed(), holed(), Archive::holding((1..=79).chain(81..=99))];
+    run(&mut archives, |_| {});
+    assert_eq!(archives.each_ref().map(takes_a_late_since), [false, false, true]);
+}

@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_node::{ResolveWork, Resolver, Work, Worker};
 use kestrel_replica::{CallId, Event, Reply, Submission, Unresolved, answers_to};
 use kestrel_store::{History, HistoryOptions, SimDisk};
@@ -47,7 +48,7 @@ fn batch(member: u64, requests: impl IntoIterator<Item = Request>) -> Batch {
     Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests, annex }
 }
 
-fn ledger() -> kestrel_ledger::Ledger {
+fn ledger() -> Ledger {
     let member = |id| GenesisMember {
         id: MemberId(id),
         name: "Bank".into(),
@@ -66,7 +67,7 @@ fn ledger() -> kestrel_ledger::Ledger {
         settlement_models: Vec::new(),
         credentials: Vec::new(),
     };
-    kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap()
+    Ledger::genesis(genesis, Default::default()).unwrap()
 }
 
 struct Gateway {
@@ -244,14 +245,15 @@ fn late_answers_read_only_the_blocks_of_the_ends() {
 
 #[test]
 fn shuffled_recalls_and_returns_read_each_block_once() {
-    let (gateway, reason) = (Gateway::new(), "AC04".parse().unwrap());
+    let (gateway, reason) = (Gateway::new(), "AC04".parse::<Reason>().unwrap());
     let request = |operation: Operation, nth| Request {
         seq: Seq(0),
         operation: operation.with_id(id(EACH + nth)),
     };
     let recalls = Gateway::backlog(256, |payer, nth| {
         let (to, kind) = (MemberId(next(payer)), NoticeKind::Recall);
-        let notice = Notice { to, payer: MemberId(payer), payment_id: id(nth), kind, reason };
+        let notice =
+            Notice { to, payer: MemberId(payer), payment_id: id(nth), kind, reason: Some(reason) };
         (payer, request(Operation::Notify(notice.into()), nth))
     });
     let returns = Gateway::backlog(256, |payer, nth| {

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 use kestrel_types::{Executed, Header, Height, Timestamp};
+use rangemap::RangeInclusiveSet;
 
 use super::{
     Unavailable,
@@ -89,6 +90,8 @@ pub(super) struct Catalog {
     pub(super) without_ids_through: Height,
     /// Whether the ledger's table is known to have forgotten a payment id. It may lag.
     pub(super) has_ledger_forgotten_ids: bool,
+    /// The missing heights that no other replica has either.
+    pub(super) lost: RangeInclusiveSet<u64>,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
     /// Whether blocks have been put into a gap since the last sync.
@@ -117,6 +120,14 @@ impl Catalog {
         Some(self.oldest().previous())
             .filter(|it| *it > self.without_ids_through)
             .unwrap_or_default()
+    }
+
+    /// The missing heights that the search for an id may pass over, if its sender says that it was first sent after
+    /// `since`. That may be wrong, so it is believed only of blocks that can never be searched.
+    pub(super) fn passed_over(&self, since: Height) -> RangeInclusiveSet<u64> {
+        let mut heights = self.lost.clone();
+        heights.remove(since.0.saturating_add(1)..=u64::MAX);
+        heights
     }
 
     /// The first height that is retained, or that a snapshot needs.

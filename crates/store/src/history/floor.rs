@@ -3,7 +3,7 @@
 //! That height, the *floor*, is ledger state, so every replica has the same one. Readers are told at once
 //! that all below it is too old. The files follow a segment at a time, once no snapshot needs them.
 
-use std::io;
+use std::{io, ops::RangeInclusive};
 
 use kestrel_types::{Height, RulesVersion};
 
@@ -30,6 +30,12 @@ impl<D: Disk> History<D> {
     /// Takes note that the ledger's final state no longer holds every payment id.
     pub fn note_forgotten_ids(&mut self) {
         self.shared.catalog.write().has_ledger_forgotten_ids = true;
+    }
+
+    /// Takes note of which missing heights no other replica has either, in place of the last such note.
+    pub fn note_lost(&self, heights: impl IntoIterator<Item = RangeInclusive<Height>>) {
+        let lost = heights.into_iter().map(|run| run.start().0..=run.end().0).collect();
+        self.shared.catalog.write().lost = lost;
     }
 
     /// Takes note that no block up to this height has a payment id, so that no search needs one of them.

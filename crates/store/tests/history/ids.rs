@@ -67,6 +67,7 @@ fn aged(disk: &SimDisk, options: HistoryOptions, chain: &Chain) -> History<SimDi
 fn check(history: &History<SimDisk>, chain: &Chain) {
     let (reader, gaps) = (history.reader(), history.reader().gaps());
     let retained = reader.oldest()..=reader.newest();
+    history.note_lost(gaps.clone());
     for (payer, id, height) in used_ids(chain).filter(|it| retained.contains(&it.2)) {
         let is_missing = gaps.iter().any(|gap| gap.contains(&height));
         let since = if is_missing { height.previous() } else { reader.newest() };

@@ -11,6 +11,7 @@
 //! A block that no peer has breaks that chain. The copying then starts again from an *anchor*: the highest
 //! block below the hole that has a certificate of its own.
 
+mod losses;
 mod meter;
 mod sources;
 mod window;
@@ -25,7 +26,7 @@ use kestrel_store::{
 use kestrel_types::{Height, ReplicaId, RulesVersion, Verifier, codec};
 use serde::{Deserialize, Serialize};
 
-use self::{meter::Meter, sources::Sources, window::Window};
+use self::{losses::Losses, meter::Meter, sources::Sources, window::Window};
 use crate::Work;
 
 /// Nobody waits for these blocks, so they come in messages this many times smaller than usual.
@@ -53,6 +54,8 @@ enum Note {
     Lacking { last: Height },
     /// The sender has such a gap, and holds a block with a certificate at `anchor`.
     Hole { last: Height, anchor: Height },
+    /// All of that gap. It comes before either of the two, and release 0.4.0 ignores it.
+    Gap { first: Height, last: Height },
 }
 
 impl Note {
@@ -73,6 +76,7 @@ pub(super) struct Backfill {
     /// That of the answers, which share this replica's link with the new blocks.
     pub(super) pace: BulkPace,
     meter: Meter,
+    losses: Losses,
     /// The highest anchor that a peer has offered, in case none has the top of the gap.
     offered_anchor: Option<(Height, Route)>,
     /// The anchor that was last asked for.
@@ -89,6 +93,7 @@ impl Backfill {
             block_bytes: None,
             pace: BulkPace::new(options.copy_bytes_per_second.saturating_mul(2), BURST),
             meter: Meter::default(),
+            losses: Losses::default(),
             offered_anchor: None,
             awaited_anchor: None,
         }
@@ -109,12 +114,17 @@ impl Backfill {
             overdue.into_iter().for_each(|(peer, last)| window.on_failure(peer, last));
             if window.take_exhausted(self.sources.peers()) {
                 postponed.extend(window.range().map(|gap| *gap.end()));
+                if let Some(gap) = window.range() {
+                    self.losses.end_round(&gap, self.verifier.voters(), &self.sources.routes);
+                }
                 if let Some((anchor, route)) = self.offered_anchor.take() {
                     self.awaited_anchor = Some(anchor);
                     out(Note::Ask { first: anchor, last: anchor }.send(route));
                 }
             }
         }
+        let lost = self.losses.among(&gaps).into_iter();
+        history.note_lost(lost.filter(|lost| !history.may_regain_through(*lost.end())));
         if now >= *retry_at || gaps.iter().all(|gap| postponed.contains(gap.end())) {
             (*postponed, *retry_at) = (BTreeSet::new(), now + RETRY_INTERVAL);
         }
@@ -143,7 +153,12 @@ impl Backfill {
         let peer = route.to.replica;
         let refused = match codec::decode(bytes) {
             Ok(Note::Ask { first, last }) => {
-                answer(history, first..=last).into_iter().for_each(|note| out(note.send(route)));
+                let note = answer(history, first..=last);
+                let is_lacking = matches!(note, Some(Note::Lacking { .. } | Note::Hole { .. }));
+                let gaps = if is_lacking { history.reader().gaps() } else { Vec::new() };
+                let gap = gaps.iter().find(|gap| gap.contains(&last));
+                let gap = gap.map(|gap| Note::Gap { first: *gap.start(), last: *gap.end() });
+                gap.into_iter().chain(note).for_each(|note| out(note.send(route)));
                 return Ok(());
             }
             Ok(Note::Blocks(blocks)) => {
@@ -155,7 +170,14 @@ impl Backfill {
                 self.on_blocks(peer, blocks, now);
                 return Ok(());
             }
-            Ok(Note::Expired { oldest }) => self.sources.on_refusal(peer, |asked| asked < oldest),
+            Ok(Note::Gap { first, last }) => {
+                self.losses.on_lack(peer, first..=last);
+                return Ok(());
+            }
+            Ok(Note::Expired { oldest }) => {
+                self.losses.on_lack(peer, Height(0)..=oldest.previous());
+                self.sources.on_refusal(peer, |asked| asked < oldest)
+            }
             Ok(Note::Hole { last, anchor }) if history.lacks(anchor) => {
                 self.on_hole(route, last, anchor);
                 return Ok(());
@@ -219,6 +241,7 @@ impl Backfill {
     fn on_blocks(&mut self, peer: ReplicaId, blocks: Vec<StoredBlock>, now: Duration) {
         let Some(top) = blocks.first() else { return };
         self.sources.on_blocks(peer, top.header.height, now);
+        self.losses.on_blocks(peer, top.header.height);
         let average = blocks.iter().map(StoredBlock::size).sum::<usize>() / blocks.len();
         self.block_bytes = Some(self.block_bytes.map_or(average, |old| old.midpoint(average)));
         if let Some(window) = &mut self.window {

@@ -25,7 +25,6 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use kestrel_types::Height;
 use rangemap::RangeInclusiveSet;
 
 pub(super) use self::keeper::Keeper;
@@ -126,10 +125,16 @@ impl IdIndex {
         &self.slices[self.position(key.0)]
     }
 
-    /// Those of the `retained` heights above `since` that the history has never shown to the index.
-    fn unknown(&self, retained: &RangeInclusive<u64>, since: Height) -> Vec<RangeInclusive<u64>> {
-        let heights = since.0.saturating_add(1).max(*retained.start())..=*retained.end();
-        if heights.is_empty() { Vec::new() } else { self.known.gaps(&heights).collect() }
+    /// Those of the `retained` heights that the history has never shown to the index, and that are not `passed_over`.
+    fn unknown(
+        &self,
+        retained: &RangeInclusive<u64>,
+        passed_over: &RangeInclusiveSet<u64>,
+    ) -> Vec<RangeInclusive<u64>> {
+        if retained.is_empty() {
+            return Vec::new();
+        }
+        self.known.gaps(retained).flat_map(|gap| Vec::from_iter(passed_over.gaps(&gap))).collect()
     }
 
     /// The positions of the ids that memory alone cannot rule out, rising. See [`Self::suspects`].
@@ -137,9 +142,9 @@ impl IdIndex {
         &self,
         ids: &[Posting],
         retained: &RangeInclusive<u64>,
-        since: Height,
+        passed_over: &RangeInclusiveSet<u64>,
     ) -> Vec<usize> {
-        let has_gap = !self.unknown(retained, since).is_empty();
+        let has_gap = !self.unknown(retained, passed_over).is_empty();
         let is_doubtful = |nth: &usize| {
             let key = self.layout.key(ids[*nth]);
             let slice = self.slice(key);
@@ -149,16 +154,16 @@ impl IdIndex {
     }
 
     /// The `retained` heights at which a block may mention this id. Missing blocks of which the index knows nothing are
-    /// included only above `since`.
+    /// included unless they are `passed_over`.
     pub(super) fn suspects(
         &self,
         id: Posting,
         retained: RangeInclusive<u64>,
-        since: Height,
+        passed_over: &RangeInclusiveSet<u64>,
     ) -> Suspects {
         let (layout, key) = (self.layout, self.layout.key(id));
         let slice = self.slice(key);
-        let mut heights = self.unknown(&retained, since);
+        let mut heights = self.unknown(&retained, passed_over);
         heights.extend(slice.lacking.iter().cloned());
         heights.extend(slice.pending.entries_of(key).flat_map(|it| layout.spans(it, &retained)));
         Suspects { heights, retained, layout, key, file: slice.file_with(key).cloned() }

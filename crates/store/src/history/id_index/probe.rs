@@ -48,13 +48,16 @@ impl<D: Disk> HistoryReader<D> {
     /// [`is_id_used`](crate::history::Finder::is_id_used).
     pub fn probe_ids(&self, ids: &[(MemberId, PaymentId, Height)]) -> Vec<Probe<D::File>> {
         let keys = keys_of(&Vec::from_iter(ids.iter().map(|it| (it.0, PaymentName::Id(it.1)))));
-        let retained = self.shared.catalog.read().retained_with_ids();
+        let catalog = self.shared.catalog.read();
+        let retained = catalog.retained_with_ids();
+        let passed_over = Vec::from_iter(ids.iter().map(|(.., since)| catalog.passed_over(*since)));
+        drop(catalog);
         let index = self.shared.id_index.read();
-        let files = Vec::from_iter(keys.into_iter().zip(ids).map(|(id, (.., since))| {
+        let files = Vec::from_iter(keys.into_iter().zip(&passed_over).map(|(id, passed_over)| {
             let key = index.layout.key(id);
             let slice = index.slice(key);
             if slice.has_doubt_in_memory(key, &retained)
-                || !index.unknown(&retained, *since).is_empty()
+                || !index.unknown(&retained, passed_over).is_empty()
             {
                 return Err(Probe::Doubtful);
             }

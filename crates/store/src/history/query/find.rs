@@ -105,8 +105,10 @@ impl<D: Disk> Finder<'_, D> {
 
     fn suspects(&self, search: &Search) -> Option<Suspects> {
         let Question::Payment { since, .. } = search.question else { return None };
-        let retained = self.visit.shared.catalog.read().retained_with_ids();
-        Some(self.visit.shared.id_index.read().suspects(search.key, retained, since))
+        let catalog = self.visit.shared.catalog.read();
+        let (retained, passed_over) = (catalog.retained_with_ids(), catalog.passed_over(since));
+        drop(catalog);
+        Some(self.visit.shared.id_index.read().suspects(search.key, retained, &passed_over))
     }
 
     fn take_suspects(&self, search: &mut Search, suspects: Suspects) {

@@ -52,8 +52,10 @@ impl<D: Disk> HistoryReader<D> {
         since: Height,
     ) -> Screening {
         let keys = keys_of(&Vec::from_iter(ids.map(|id| (payer, PaymentName::Id(id)))));
-        let retained = self.shared.catalog.read().retained_with_ids();
-        let doubtful = self.shared.id_index.read().screen(&keys, &retained, since);
+        let catalog = self.shared.catalog.read();
+        let (retained, passed_over) = (catalog.retained_with_ids(), catalog.passed_over(since));
+        drop(catalog);
+        let doubtful = self.shared.id_index.read().screen(&keys, &retained, &passed_over);
         Screening { absent_through: Height(*retained.end()), doubtful }
     }
 

@@ -29,7 +29,7 @@ pub enum Question {
         id: PaymentId,
         /// What is asked.
         about: About,
-        /// Every block that is held is searched, but one that is missing may be passed over up to this height.
+        /// Every block that is held is searched, but one that no replica has is passed over up to this height.
         since: Height,
     },
 }
@@ -125,6 +125,10 @@ impl Question {
 
     pub(super) fn name(&self) -> Option<Name> {
         if let Self::Payment { payer, id, .. } = *self { Some((payer, id)) } else { None }
+    }
+
+    pub(super) fn since(&self) -> Height {
+        if let Self::Payment { since, .. } = *self { since } else { Height(0) }
     }
 
     /// Whether the answer is often in the second block that mentions the payment, and not in that of its offer.

@@ -182,8 +182,11 @@ impl Search {
                 return;
             } else {
                 let last = catalog.held_above(span.first).previous();
-                self.take_through(last);
-                self.missing = self.missing.max(Some(last));
+                let gap = self.take_through(last);
+                let passed_over = catalog.passed_over(self.question.since());
+                if passed_over.gaps(&(gap.first.0..=gap.last.0)).next().is_some() {
+                    self.missing = self.missing.max(Some(last));
+                }
             }
         }
         if skips_one && self.candidates.len() > 1 {
