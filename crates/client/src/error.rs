@@ -83,8 +83,11 @@ impl Error {
     }
 
     pub(crate) fn unknown(obstacle: Obstacle) -> Self {
-        let (waited, troubles) = (Duration::ZERO, Troubles::default());
-        Self::Unknown(Arc::new(Delay { waited, obstacle, troubles }))
+        Self::unknown_after(Duration::ZERO, obstacle)
+    }
+
+    pub(crate) fn unknown_after(waited: Duration, obstacle: Obstacle) -> Self {
+        Self::Unknown(Arc::new(Delay { waited, obstacle, troubles: Troubles::default() }))
     }
 
     /// The error for a replica that serves a timeline which is known to have ended.
@@ -151,6 +154,18 @@ pub enum Obstacle {
     /// The payment's creation time is too far from the ledger's date.
     #[error("{}", kestrel_api::MISTIMED)]
     Mistimed,
+    /// The payment's creation time had grown too old by the time that it was ordered.
+    #[error(
+        "the request waited too long to be recorded under the time at which it was made. Another \
+         attempt may still settle: send the same again under the same payment id"
+    )]
+    Outdated,
+    /// The ledger's date has not reached the payment's `since`, although this machine's clock has.
+    #[error(
+        "the ledger's date is behind this machine's clock, and has not reached `since`. Either the \
+         operator has yet to confirm the date, or that clock is fast: send the same again later"
+    )]
+    DateBehind,
     /// A recovery ended the timeline in which the request was first sent.
     #[error(
         "the cluster has been recovered, and may have forgotten a refusal. Send the request again only \

@@ -3,15 +3,19 @@
 //! Once history is past retention, a gateway cannot search all of it. It then takes an id as new only if the
 //! sender rules the missing part out, by a token, a height or a time from before the payment's first attempt.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_types::{Height, Operation, PaymentId, ReadToken, Seq, TimelineId, Timestamp};
 
-use crate::{Client, Decision, Error, Freshness, protocol::Origin};
+use crate::{Client, Decision, Error, Freshness, Obstacle, protocol::Origin};
 
 /// A time from a clock that is a little fast waits for the ledger's date, for at most this long.
 const WAIT_MAX: Duration = Duration::from_secs(30);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
+/// A time that the ledger is far from is an error only if it is this far ahead of this machine's clock too.
+const LEAD_MAX: Duration = Duration::from_secs(5);
+/// Otherwise the ledger's date is behind, and is looked at this often.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A point before a payment's first attempt. Every attempt must name the same one, so it is never "now".
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,18 +175,25 @@ impl Client {
 
     /// A time rules out older history only if no attempt that names it is recorded with an earlier date.
     async fn wait_for_date(&self, time: Timestamp, patience: Duration) -> Result<(), Error> {
-        let mut waited = Duration::ZERO;
+        let (begun, mut waited) = (tokio::time::Instant::now(), Duration::ZERO);
         while self.header(None).await?.0.time < time {
             // This has an idle ledger make a block.
             self.member(self.identity().member, Freshness::Linearizable).await?;
             let Some(lead) = time.0.checked_sub(self.header(None).await?.0.time.0) else { break };
-            let pause = Duration::from_micros(lead).max(PAUSE_MIN);
-            waited += pause;
-            if waited > patience.min(WAIT_MAX) {
-                let detail =
-                    "`since` is in the ledger's future: give a time from before the first attempt";
-                return Err(Error::Invalid(detail.into()));
+            let mut pause = Duration::from_micros(lead).max(PAUSE_MIN);
+            if waited + pause > patience.min(WAIT_MAX) {
+                if Duration::from_micros(time.0)
+                    > UNIX_EPOCH.elapsed().unwrap_or_default() + LEAD_MAX
+                {
+                    let detail = "`since` is in the ledger's future: give a time from before the first attempt";
+                    return Err(Error::Invalid(detail.into()));
+                }
+                pause = RECHECK_INTERVAL;
+                if begun.elapsed() + pause > self.0.shared.options.deadline {
+                    return Err(Error::unknown_after(begun.elapsed(), Obstacle::DateBehind));
+                }
             }
+            waited += pause;
             tokio::time::sleep(pause).await;
         }
         Ok(())

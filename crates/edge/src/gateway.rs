@@ -34,7 +34,7 @@ use crate::{
     currencies::UnlistedOpenings,
     lockout::MemberLockout,
     replica::{Ended, Replica, Submitted},
-    since::Landmarks,
+    since::{Landmarks, Purpose},
     snapshot_files::SnapshotFiles,
 };
 
@@ -183,7 +183,7 @@ impl Gateway {
                     gateway.ensure_rules_for_details().await?;
                 }
                 if let Some(since) = unresolved {
-                    submission.since = gateway.height_of(member, since).await?;
+                    submission.since = gateway.height_of(member, since, Purpose::Batch).await?;
                 }
                 if let Some(openings) = openings {
                     openings.ensure_repeats(&gateway).await?;
@@ -310,6 +310,11 @@ impl Gateway {
         self.0.surroundings.clock.monotonic()
     }
 
+    /// This machine's clock, which may be wrong.
+    pub(crate) fn wall_clock(&self) -> Timestamp {
+        self.0.surroundings.clock.clock().wall
+    }
+
     /// Where charges and refusals are recorded, for the operator to see.
     pub fn usage(&self) -> &Usage {
         &self.0.surroundings.meters.usage
@@ -320,7 +325,7 @@ impl Gateway {
         (member == MemberId::OPERATOR).then(|| {
             let date = self.current_status().date;
             let agreed = date.clocks.max(date.is_known.then_some(date.ledger));
-            agreed.unwrap_or_else(|| self.0.surroundings.clock.clock().wall.max(date.ledger))
+            agreed.unwrap_or_else(|| self.wall_clock().max(date.ledger))
         })
     }
 

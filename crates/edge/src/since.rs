@@ -22,6 +22,14 @@ const LEAD_MAX: Duration = Duration::from_secs(5);
 /// The date of a block can lag the clocks a little.
 const LEAD_SLACK: Duration = Duration::from_millis(100);
 
+/// What a `since` came with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A batch that has been admitted, and so will make a block.
+    Batch,
+    Search,
+}
+
 /// What a gateway remembers of its history, so that few requests wait for the disk.
 #[derive(Default)]
 pub(crate) struct Landmarks {
@@ -55,9 +63,13 @@ impl Gateway {
         &self,
         member: MemberId,
         since: NamedSince,
+        purpose: Purpose,
     ) -> Result<Option<Height>, Retry> {
         let (token, kept) = match since {
-            NamedSince::Time(time) => return self.height_before(member, time).await.map(Some),
+            NamedSince::Time(time) => {
+                self.await_date(member, time, purpose).await?;
+                return self.height_before(member, time).await.map(Some);
+            }
             NamedSince::OwnHeight(height) => (height.into(), None),
             NamedSince::Token(token) => (token, self.kept_height(member).await),
         };
@@ -79,29 +91,68 @@ impl Gateway {
         }
     }
 
-    /// The height just below the retained history, if that begins before `time`, or else zero.
-    async fn height_before(&self, member: MemberId, time: Timestamp) -> Result<Height, Retry> {
-        let lead = || time.0.saturating_sub(self.current_status().final_header.time.0);
+    /// Waits until a final block has reached the date `time`, or says why none will soon. A search need not wait, since
+    /// every attempt that named this time has.
+    async fn await_date(
+        &self,
+        member: MemberId,
+        time: Timestamp,
+        purpose: Purpose,
+    ) -> Result<(), Retry> {
+        let lead_over = |date: Timestamp| Duration::from_micros(time.0.saturating_sub(date.0));
         let mut waited = Duration::ZERO;
-        while lead() > 0 {
-            // This has an idle ledger make a block.
-            self.barrier(member).await?;
-            let date = self.inspect(|state, _| state.header().time).await?;
-            if date >= time {
-                break;
+        loop {
+            let status = self.current_status();
+            let own_lead = lead_over(self.wall_clock().max(status.date.ledger));
+            if status.final_header.time >= time
+                || purpose == Purpose::Search && own_lead <= LEAD_MAX
+            {
+                return Ok(());
             }
-            let pause = Duration::from_micros(time.0 - date.0);
-            if waited.saturating_add(pause) > LEAD_MAX {
+            // The ledger's date then says nothing of the sender's.
+            if status.serving && !status.date.is_known {
+                return if purpose == Purpose::Batch { Err(Retry::DateInDoubt) } else { Ok(()) };
+            }
+            // Either way an idle ledger makes a block. It is free if the batch is about to make one anyway.
+            if own_lead > LEAD_MAX {
+                self.barrier(member).await?;
+            } else {
+                if !own_lead.is_zero() {
+                    tokio::time::sleep(own_lead).await;
+                    waited += own_lead;
+                }
+                self.read(Freshness::Linearizable).await?;
+            }
+            let pause = lead_over(self.inspect(|state, _| state.header().time).await?);
+            if pause.is_zero() {
+                return Ok(());
+            }
+            if waited.saturating_add(pause) > LEAD_MAX + LEAD_SLACK {
                 return Err(Retry::SinceUnreached);
             }
             tokio::time::sleep(pause + LEAD_SLACK).await;
             waited += pause + LEAD_SLACK;
         }
+    }
+
+    /// The height just below the retained history, if that begins before `time`, or else zero. The floor may rise at
+    /// any moment, so whoever then finds this height past retention must ask about the time again.
+    pub(crate) async fn height_before(
+        &self,
+        member: MemberId,
+        time: Timestamp,
+    ) -> Result<Height, Retry> {
         if self.history().ids_gone_through() == Height(0) {
             return Ok(Height(0));
         }
-        let floor = self.floor_header(member).await.map_err(|_| Retry::HistoryMissing)?;
-        Ok(if floor.time < time { floor.height.previous() } else { Height(0) })
+        loop {
+            match self.floor_header(member).await {
+                Ok(floor) if floor.time < time => return Ok(floor.height.previous()),
+                Ok(_) => return Ok(Height(0)),
+                Err(Unavailable::Expired { .. }) => {}
+                Err(_) => return Err(Retry::HistoryMissing),
+            }
+        }
     }
 
     /// No token that this replica has given is higher.
@@ -111,13 +162,15 @@ impl Gateway {
 
     /// Waits until `height` is final here, or says that it is final nowhere.
     async fn reaches(&self, member: MemberId, height: Height) -> Result<bool, Retry> {
-        Ok(if height <= self.final_height() {
-            true
-        } else if height <= self.current_status().ordered {
-            height <= self.read(Freshness::AtLeast(height)).await?
-        } else {
-            height <= self.barrier(member).await?
-        })
+        if height <= self.final_height() {
+            return Ok(true);
+        }
+        // A member that cannot pay for a barrier waits for the height, and is never told that it is final nowhere.
+        let has_barrier = height > self.current_status().ordered
+            && self.admission().admit_barrier(self.monotonic(), member);
+        let freshness =
+            if has_barrier { Freshness::Linearizable } else { Freshness::AtLeast(height) };
+        Ok(height <= self.read(freshness).await?)
     }
 
     async fn barrier(&self, member: MemberId) -> Result<Height, Retry> {

@@ -50,6 +50,8 @@ FEED_WAIT_S = 1.0
 # A gateway could have one call paid twice if two of its copies were dated over 15 s apart by the
 # ledger's date. So a call takes a new date only from a certified header, and only this soon.
 REDATED_WITHIN_S = 7.0
+# A payment that is mistimed after so long a wait says nothing against this machine's clock.
+OUTDATED_AFTER_S = 30.0
 
 FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     operation_pb2.VERDICT_CONFLICT: (errors.Conflict, "was used for a different operation"),
@@ -331,7 +333,13 @@ class Client(Reports):
         )
         mistimed = [at for at, end in enumerate(ends) if _is_mistimed(end)]
         first_timeline = self._continuity.timeline if timeline is None else timeline
-        if mistimed and self._may_redate(begun):
+        if time.monotonic() - begun >= OUTDATED_AFTER_S:
+            for at in mistimed:
+                ends[at] = errors.Unknown(
+                    "the request waited too long to be recorded under the time at which it was "
+                    "made. Another attempt may still settle: send it again"
+                )
+        elif mistimed and self._may_redate(begun):
             self._date(redated := [wire[at] for at in mistimed])
             left_s = self._deadline_s - (time.monotonic() - begun)
             again = self._driver.submit(

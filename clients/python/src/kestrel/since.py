@@ -17,6 +17,10 @@ if TYPE_CHECKING:
 # A time from a clock that is a little fast waits for the ledger's date, for at most this long.
 WAIT_S_MAX = 30.0
 PAUSE_S_MIN = 0.1
+# A time that the ledger is far from is an error only if it is this far ahead of this machine's
+# clock too. Otherwise the ledger's date is behind, and is looked at every so often.
+LEAD_S_MAX = 5.0
+RECHECK_S = 0.5
 
 
 class Since(NamedTuple):
@@ -54,16 +58,25 @@ def _height_before(client: "Client", since_us: int) -> int:
 
 def _wait_for_date(client: "Client", since_us: int) -> None:
     """A time rules out older history only if no attempt that names it gets an earlier date."""
-    waited_s = 0.0
+    begun, waited_s = time.monotonic(), 0.0
     while _date_us(client) < since_us:
         client.member_details(freshness="linearizable")  # This has an idle ledger make a block.
         if (lead_us := since_us - _date_us(client)) <= 0:
             return
-        waited_s += (pause_s := max(lead_us / 1e6, PAUSE_S_MIN))
-        if waited_s > min(WAIT_S_MAX, client._deadline_s):
-            raise errors.Invalid(
-                "`since` is in the ledger's future: give a time from before the first attempt"
-            )
+        pause_s = max(lead_us / 1e6, PAUSE_S_MIN)
+        if waited_s + pause_s > min(WAIT_S_MAX, client._deadline_s):
+            if since_us / 1e6 > time.time() + LEAD_S_MAX:
+                raise errors.Invalid(
+                    "`since` is in the ledger's future: give a time from before the first attempt"
+                )
+            pause_s = RECHECK_S
+            if time.monotonic() - begun + pause_s > client._deadline_s:
+                raise errors.Unknown(
+                    "the ledger's date is behind this machine's clock, and has not reached "
+                    "`since`. Either the operator has yet to confirm the date, or that clock is "
+                    "fast: send the same again later"
+                )
+        waited_s += pause_s
         time.sleep(pause_s)
 
 

@@ -38,9 +38,11 @@ impl Service {
         let timeline = self.check_cursor(key, cursor).await?;
         let start_of = |height| Place { height, index: 0 };
         let since = match NamedSince::new(since, since_time_us) {
-            Some(since) => {
-                self.gateway.height_of(key.identity.member, since).await.map_err(turned_away)?
-            }
+            Some(since) => self
+                .gateway
+                .height_of(key.identity.member, since, crate::since::Purpose::Search)
+                .await
+                .map_err(turned_away)?,
             None => None,
         };
         let mut since = since.unwrap_or(Height(0));
@@ -92,7 +94,8 @@ impl Service {
 
         let is_truncated = cursor.is_none()
             && from > wanted
-            && wanted.height <= self.gateway.history().ids_gone_through();
+            && wanted.height <= self.gateway.history().ids_gone_through()
+            && !self.retains_all_since(reader, since_time_us).await?;
         if is_truncated && !page.more && page.entries.is_empty() && page.events.is_empty() {
             let detail = format!(
                 "there is no such payment from height {} on, and the history before that is past retention, so \
@@ -109,6 +112,16 @@ impl Service {
             height: height.0,
             truncated_before: is_truncated.then_some(from.height.0),
         })
+    }
+
+    /// Whether the history still begins before this time, although the floor may have risen during a search.
+    async fn retains_all_since(
+        &self,
+        member: MemberId,
+        time_us: Option<u64>,
+    ) -> Result<bool, Problem> {
+        let Some(time) = time_us.map(Timestamp) else { return Ok(false) };
+        Ok(self.gateway.height_before(member, time).await.map_err(turned_away)? > Height(0))
     }
 }
 

@@ -10,12 +10,12 @@
 
 use std::mem;
 
-use kestrel_replica::{Event, Reply, Retry, Submission};
+use kestrel_replica::{Event, NamedSince, Reply, Retry, Submission};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{About, Found, Question, Unavailable},
 };
-use kestrel_types::{Batch, Evidence, Height, MemberId, PaymentId, TimelineId, codec};
+use kestrel_types::{Batch, Evidence, Height, MemberId, PaymentId, TimelineId, Timestamp, codec};
 
 use super::{
     ResolveWork,
@@ -53,7 +53,7 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
     let plain = submission.plain_ids.take();
     let screening =
         plain.map(|(member, ids)| history.screen_ids(member, ids.iter().copied(), since));
-    // This is how nearly every search ends, and it needs no decoding. The floor is read last, as in `finish`.
+    // This is how nearly every search ends, and it needs no decoding. The floor is read last, as in `is_past_retention`.
     if let Some(clear) = screening.as_ref().filter(|it| it.doubtful.is_empty())
         && since >= history.ids_gone_through()
     {
@@ -76,11 +76,7 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
         has_failed: false,
         has_gap: false,
     };
-    if search.is_done() {
-        search.finish(history)
-    } else {
-        Work::Resolve(ResolveWork::Ids(Box::new(search)))
-    }
+    Box::new(search).pass_on(history)
 }
 
 fn ids_of(batch: &Batch) -> impl Iterator<Item = (u16, PaymentId)> {
@@ -110,10 +106,24 @@ impl IdSearch {
         (!self.submission.is_abandoned()).then_some(self.submission.since.unwrap_or_default())
     }
 
-    /// Finishes a search that has been probed, or leaves the rest to the resolver.
+    /// Finishes a search that needs no more of the disk, or leaves the rest to the resolver.
     pub(super) fn pass_on<D: Disk>(mut self: Box<Self>, history: &HistoryReader<D>) -> Work {
         self.doubtful.sort_unstable_by_key(|(at, _)| *at);
-        if self.is_done() { self.finish(history) } else { Work::Resolve(ResolveWork::Ids(self)) }
+        let is_past_retention = self.is_past_retention(history);
+        if self.is_done() && !(is_past_retention && self.named_time().is_some()) {
+            self.conclude(history, is_past_retention)
+        } else {
+            Work::Resolve(ResolveWork::Ids(self))
+        }
+    }
+
+    /// The floor must be read last, since it may have risen during the search.
+    fn is_past_retention<D: Disk>(&self, history: &HistoryReader<D>) -> bool {
+        self.submission.since.unwrap_or_default() < history.ids_gone_through()
+    }
+
+    fn named_time(&self) -> Option<Timestamp> {
+        if let NamedSince::Time(time) = self.submission.named_since? { Some(time) } else { None }
     }
 
     /// Whether the resolver would have nothing to do.
@@ -191,8 +201,21 @@ impl IdSearch {
         }
     }
 
+    /// Ends the search, complete or not. A time became a height under a floor that may since have risen, so it is
+    /// compared with the present one.
+    pub(super) fn finish<D: Disk>(mut self, history: &HistoryReader<D>) -> Work {
+        let mut is_past_retention = self.is_past_retention(history);
+        if let Some(time) = self.named_time().filter(|_| is_past_retention) {
+            match history.floor_date() {
+                Ok(date) => is_past_retention = date >= time,
+                Err(_) => self.has_failed = true,
+            }
+        }
+        self.conclude(history, is_past_retention)
+    }
+
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
-    pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
+    fn conclude<D: Disk>(self, history: &HistoryReader<D>, is_past_retention: bool) -> Work {
         let is_complete = self.searched == self.doubtful.len() && !self.has_failed;
         let Self { mut submission, mut batch, mut found, expired, has_gap, .. } = self;
         let has_forgotten = history.has_ledger_forgotten_ids();
@@ -201,8 +224,6 @@ impl IdSearch {
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
             return Work::Reply(Reply::Retry(submission.call(), why));
         }
-        // The floor is read last, since it may have risen during the search.
-        let is_past_retention = submission.since.unwrap_or_default() < history.ids_gone_through();
         if is_past_retention && (has_forgotten || submission.since.is_some()) {
             found = ids_of(&batch).map(|(at, _)| at).collect();
         } else if is_past_retention || has_gap {

@@ -3,7 +3,7 @@
 use std::{mem, ops::Range, time::Duration};
 
 use kestrel_node::{IdSearch, Prober, ResolveWork, Resolver, Work, Worker};
-use kestrel_replica::{CallId, Event, Submission};
+use kestrel_replica::{CallId, Event, NamedSince, Submission};
 use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
 use kestrel_types::*;
 
@@ -177,5 +177,32 @@ fn a_used_id_is_found_although_its_page_is_damaged_lost_or_never_arrives() {
         assert_eq!(gateway.submitted, [], "fault {fault}");
         gateway.resolve();
         assert_eq!(gateway.submitted, [(1, Vec::from_iter(0..30))], "fault {fault}");
+    }
+}
+
+/// Block `n` is dated `n` seconds. The time became the height below a floor of 10, or zero before there was a floor.
+#[test]
+fn a_time_is_compared_with_the_floor_that_a_search_ends_under() {
+    for (since, floor, is_new) in [(9, 19, true), (0, 19, true), (9, 20, false), (0, 21, false)] {
+        for rises_before_search in [false, true] {
+            let mut gateway = Gateway::new();
+            let mut submission = Submission::new(CallId(1), &batch(1, USED..USED + 2));
+            submission.named_since = Some(NamedSince::Time(Timestamp(20_000_000)));
+            submission.since = Some(Height(since));
+            gateway.history.note_forgotten_ids();
+            gateway.history.raise_floor(Height(if rises_before_search {
+                floor
+            } else {
+                since + 1
+            }));
+            let work = kestrel_node::submit(&gateway.history.reader(), submission);
+            let Work::Resolve(ResolveWork::Ids(search)) = work else {
+                panic!("it needs its pages")
+            };
+            gateway.history.raise_floor(Height(floor));
+            gateway.probe(vec![search], MOMENT);
+            gateway.resolve();
+            assert_eq!(gateway.submitted, [(1, if is_new { vec![] } else { vec![0, 1] })]);
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, sync::atomic::AtomicBool};
 
-use kestrel_types::Height;
+use kestrel_types::{Height, Timestamp};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,8 @@ pub(super) struct Shared<D> {
     pub(super) skims: Mutex<Cache<usize>>,
     pub(super) live: Live,
     pub(super) newest_event: Mutex<Height>,
+    /// The date of the first retained block, with the height and the segment that it was read from.
+    pub(super) floor_date: Mutex<Option<((Height, Serial), Timestamp)>>,
     pub(super) copy_progress: Mutex<CopyProgress>,
     pub(super) presented: Mutex<super::query::presented::Presented>,
     /// Where the blocks are, if this is an outline.
@@ -56,6 +58,7 @@ impl<D> Shared<D> {
             feed_cache: RwLock::default(),
             skims: Mutex::default(),
             presented: Mutex::default(),
+            floor_date: Mutex::default(),
             source: Default::default(),
             outline: RwLock::new(super::outline::Attached::None),
             options,

@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use kestrel_types::{
     BATCH_REQUESTS_MAX, HoldId, MemberId, Operation, Outcome, PaymentId, Place, Request, Seq,
@@ -242,5 +242,21 @@ fn an_answer_that_finds_no_offer_ends_at_once_and_undecided() {
         let id = bench.flush(0, HERE)[0].0;
         assert!(!bench.answer(id, &[answer])[0].1);
         assert!(bench.outbox.is_empty());
+    }
+}
+
+#[test]
+fn a_payment_that_is_mistimed_after_a_long_wait_does_not_blame_the_clock() {
+    for (wait_ms, obstacle) in [(100, Obstacle::Mistimed), (46_000, Obstacle::Outdated)] {
+        let mut bench = Bench::new(100);
+        bench.submit(0, &[1]);
+        let id = bench.flush(0, HERE)[0].0;
+        let answered_at = bench.now + Duration::from_millis(wait_ms);
+        bench.outbox.answer(id, &[Answer::Mistimed], answered_at, |_| {});
+        let result = bench.done.lock().remove(0).result;
+        assert!(
+            matches!(&result, Err(Error::Unknown(it)) if it.obstacle == obstacle),
+            "{result:?}"
+        );
     }
 }

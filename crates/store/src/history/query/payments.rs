@@ -1,7 +1,7 @@
 //! Finding payments by id or by reference: for a gateway, which must know that an id is new, and for
 //! the parties.
 
-use kestrel_types::{Height, MemberId, PaymentId, Place};
+use kestrel_types::{Height, MemberId, PaymentId, Place, Timestamp};
 use memchr::memmem;
 
 use super::{
@@ -62,6 +62,26 @@ impl<D: Disk> HistoryReader<D> {
     /// The last height that is past retention and can have a payment id, or zero.
     pub fn ids_gone_through(&self) -> Height {
         self.shared.catalog.read().ids_gone_through()
+    }
+
+    /// The date of the first retained block. It may wait for the disk, once for each floor.
+    pub fn floor_date(&self) -> Result<Timestamp, Unavailable> {
+        loop {
+            let catalog = self.shared.catalog.read();
+            let floor = (catalog.oldest(), catalog.segment(catalog.oldest())?.summary.serial);
+            drop(catalog);
+            if let Some((_, date)) = self.shared.floor_date.lock().filter(|(of, _)| *of == floor) {
+                return Ok(date);
+            }
+            match self.header(floor.0) {
+                Ok(header) => {
+                    *self.shared.floor_date.lock() = Some((floor, header.time));
+                    return Ok(header.time);
+                }
+                Err(Unavailable::Expired { .. }) => {}
+                Err(why) => return Err(why),
+            }
+        }
     }
 
     /// Whether the ledger's table is known to have forgotten a payment id. It may lag.
