@@ -8,10 +8,6 @@ What happens: a gateway that has yet to copy that block believes the `since`, an
 it has a gap and that its peers have none. `history_missing` would pass. With --control the `since` is the first one.
 """
 
-import os
-
-os.environ.setdefault("RULES", "9999")
-
 import http.client
 import json
 import ssl

@@ -22,7 +22,7 @@ use kestrel_net::{
 use kestrel_replica::{CallId, Freshness, Listener, NamedSince, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{
-    Batch, ClusterId, ClusterKeys, Finality, Globals, Height, MemberId, ReplicaRole,
+    Batch, ClusterId, ClusterKeys, Finality, Globals, Height, MemberId, ReplicaRole, Timestamp,
 };
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
