@@ -363,6 +363,7 @@ impl World {
                 self.read_at(replica, height, self.clients.all[client].id)?;
             }
             (Reply::Retry(_, Retry::Overloaded(_)), _) => self.marks.hit(Mark::Overloaded),
+            (Reply::Retry(_, Retry::HistoryMissing), _) => self.marks.hit(Mark::PaymentIdInAGap),
             (Reply::Retry(_, Retry::NotInRules), _) => self.marks.hit(Mark::BatchUnread),
             (Reply::Retry(_, Retry::DateInDoubt), _) => self.marks.hit(Mark::DateInDoubt),
             (Reply::Retry(_, Retry::Abandoned), Call::OnStream(_)) => {

@@ -103,6 +103,8 @@ marks! {
     PaymentIdConflict,
     /// A payment id may have been used in history that is past retention.
     PaymentIdTooOld,
+    /// A gateway lacked history that might have held a payment id.
+    PaymentIdInAGap,
     /// A business day before the last was read back from a history.
     EarlierDayRead,
     /// An answer was told that its offer had expired.

@@ -13,12 +13,23 @@ use crate::{
     world::World,
 };
 
+/// A few batches with so many more ids fill the table of the trial rules.
+const FILLERS: usize = 300;
+
 impl World {
     /// Sends one batch of payments with ids.
     pub(crate) fn pay_by_id(&mut self) {
         let (member, has_since) = (MemberId(self.rng.within(1..=MEMBERS)), self.rng.chance(0.3));
         let requests = (0..self.rng.within(1..=3)).map(|_| self.draw_payment(member, has_since));
-        let requests = requests.collect();
+        let mut requests = Vec::from_iter(requests);
+        if self.scenario.has_late_since && !self.chain.has_forgotten_ids() {
+            let filler = |_| {
+                let id = PaymentId((u128::from(self.rng.any()) << 64).to_le_bytes());
+                let transfer = workload::transfer(member, &mut self.rng);
+                Request { seq: Seq(0), operation: Operation::Transfer(transfer).with_id(id) }
+            };
+            requests.extend((0..FILLERS).map(filler));
+        }
         self.send_once(member, requests, has_since);
     }
 
@@ -37,7 +48,9 @@ impl World {
         };
         let (now, call) = (self.now(), self.clients.next_call());
         let Some(Ok(mut submission)) = self.port(replica).admit(now, call, &batch) else { return };
-        submission.since = has_since.then_some(Height(0));
+        let newest = self.process(replica).node.history.newest();
+        submission.since =
+            has_since.then_some(if self.scenario.has_late_since { newest } else { Height(0) });
         let process = self.process(replica);
         process.calls.insert(call, Call::ById(batch));
         let mut work = kestrel_node::submit(&process.node.history, submission);

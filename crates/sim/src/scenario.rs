@@ -48,6 +48,8 @@ pub(crate) struct Scenario {
     pub(crate) restored: bool,
     /// The rules that the ledger begins with.
     pub(crate) rules: RulesVersion,
+    /// Whether payers fill the table of ids, and name the present as their `since`.
+    pub(crate) has_late_since: bool,
     pub(crate) real_signatures: bool,
     /// Whether messages are encoded and decoded on their way.
     pub(crate) through_codec: bool,
@@ -98,6 +100,7 @@ impl Scenario {
             limits: if rng.chance(0.1) { tight_limits() } else { Limits::default() },
             restored: rng.chance(0.1),
             rules: RulesVersion::NEWEST,
+            has_late_since: false,
             real_signatures: replicas <= 3 && rng.chance(0.02),
             through_codec: rng.chance(0.2),
             delay_max: rng.pick(&[us(400), ms(5), ms(20), ms(40), ms(80)]),

@@ -4,7 +4,8 @@
 mod failing;
 
 use kestrel_sim::{
-    Mark, run_each, run_seed, run_seed_from_rules_2, run_seed_with_small_id_slices, run_seeds,
+    Mark, run_each, run_seed, run_seed_from_rules_2, run_seed_with_late_since,
+    run_seed_with_small_id_slices, run_seeds,
 };
 
 #[global_allocator]
@@ -36,6 +37,13 @@ fn three_hundred_seeds_whose_ids_are_in_files_keep_every_promise() {
 }
 
 #[test]
+fn two_hundred_seeds_whose_payers_renew_their_since_pay_no_id_twice() {
+    let tally = run_each(0..200, |seed| run_seed_with_late_since(seed, false), |_| {});
+    failing::assert_as_listed("late-since", 0..200, &tally.failures);
+    assert!(tally.marks.counts().any(|(mark, count)| mark == Mark::PaymentIdInAGap && count > 0));
+}
+
+#[test]
 #[ignore = "takes minutes; .ci/run runs it"]
 fn the_rest_of_twenty_thousand_seeds_keep_every_promise() {
     let tally = run_seeds(2000..20_000, |_| {});
@@ -46,8 +54,9 @@ fn the_rest_of_twenty_thousand_seeds_keep_every_promise() {
 fn two_hundred_seeds_reach_every_rare_path() {
     let tally = run_seeds(0..200, |_| {});
     let missed: Vec<_> = tally.marks.counts().filter(|(_, count)| *count == 0).collect();
-    // Only the seeds that begin under rules 2 can reach this one, and their own test demands it.
-    assert_eq!(missed, [(Mark::OldRulesEnded, 0)]);
+    // Only seeds of other kinds are sure to reach these, and their own tests demand them.
+    let elsewhere = [Mark::PaymentIdInAGap, Mark::OldRulesEnded];
+    assert!(missed.iter().all(|(mark, _)| elsewhere.contains(mark)), "{missed:?}");
 }
 
 #[test]
