@@ -10,6 +10,7 @@
 //! caller has gone, or a client that failed over and came back would wait behind its own copies.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
@@ -77,7 +78,7 @@ struct Backlog {
 #[derive(Default)]
 struct Queue {
     by_age: BTreeSet<u64>,
-    by_turns: BTreeSet<(u32, u64)>,
+    by_turns: BTreeSet<(u32, Reverse<u64>)>,
     bytes: usize,
     open_lookups: usize,
     has_served_oldest_last: bool,
@@ -159,7 +160,7 @@ impl Backlog {
         let (number, bytes) = (self.next_number, job.bytes());
         let queue = self.queues.entry(member).or_default();
         queue.by_age.insert(number);
-        queue.by_turns.insert((0, number));
+        queue.by_turns.insert((0, Reverse(number)));
         queue.bytes += bytes;
         self.bytes += bytes;
         self.next_number += 1;
@@ -238,19 +239,23 @@ impl Backlog {
         }
     }
 
-    /// The member's oldest batch whose number is at least `from`, or else the one that has had the fewest turns.
+    /// The member's oldest batch whose number is at least `from`, or else the newest that has had the fewest turns.
     fn next_batch(&self, member: MemberId, is_oldest: bool, from: u64) -> Option<u64> {
         let Queue { by_age, by_turns, .. } = &self.queues[&member];
-        if is_oldest { by_age.range(from..).next() } else { by_turns.first().map(|it| &it.1) }
-            .copied()
+        if is_oldest {
+            by_age.range(from..).next()
+        } else {
+            by_turns.first().map(|(_, Reverse(number))| number)
+        }
+        .copied()
     }
 
     fn count_turn(&mut self, member: MemberId, number: u64) {
         let by_turns = &mut self.queues.get_mut(&member).expect("it has the turn").by_turns;
         let turns = &mut self.batches.get_mut(&number).expect("it was just chosen").turns;
-        by_turns.remove(&(*turns, number));
+        by_turns.remove(&(*turns, Reverse(number)));
         *turns = turns.saturating_add(1);
-        by_turns.insert((*turns, number));
+        by_turns.insert((*turns, Reverse(number)));
     }
 
     fn finish<D: Disk>(
@@ -263,7 +268,7 @@ impl Backlog {
         let member = waiting.job.batch().client.member;
         let queue = self.queues.get_mut(&member).expect("a batch is in its member's queue");
         queue.by_age.remove(&number);
-        queue.by_turns.remove(&(waiting.turns, number));
+        queue.by_turns.remove(&(waiting.turns, Reverse(number)));
         queue.bytes -= waiting.bytes;
         queue.open_lookups -= waiting.open_lookups;
         self.bytes -= waiting.bytes;
