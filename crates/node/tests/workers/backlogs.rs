@@ -5,7 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_node::{ResolveWork, Resolver, Work, Worker};
 use kestrel_replica::{CallId, Event, Reply, Submission, Unresolved, answers_to};
-use kestrel_store::{History, HistoryOptions, SimDisk};
+use kestrel_store::{Disk, File, History, HistoryOptions, SimDisk};
 use kestrel_types::*;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -280,7 +280,7 @@ fn a_backlog_delays_neither_its_members_next_repeat_nor_another_members() {
     let mut batches = Gateway::backlog(256, old);
     batches.retain(|it| it.client.member == MemberId(1));
     let (mut resolver, mut jobs) = (Resolver::new(gateway.history.reader()), all_repeats(&batches));
-    for _ in 0..10 {
+    for _ in 0..2 {
         assert!(resolver.run(Duration::ZERO, mem::take(&mut jobs), &mut |_| {}).unwrap().is_some());
     }
     for (member, nth) in [(1, EACH - 1), (2, EACH - 1)] {
@@ -296,6 +296,63 @@ fn a_backlog_delays_neither_its_members_next_repeat_nor_another_members() {
         }
         let (answers, bytes) = reply.unwrap();
         assert_eq!(answers, [settled(member, nth, 0)]);
-        assert!(bytes <= 3 * gateway.bytes[0] / ROUNDS, "{bytes}");
+        assert!(bytes <= 512 << 10, "{bytes}");
     }
+}
+
+/// A repeat by id and one by number, a late answer and a recall, each alone.
+fn lone_lookups(gateway: &Gateway, nth: u64) -> [u64; 4] {
+    let Request { seq, operation } = offer(3, nth);
+    let numbered = Request { seq, operation: operation.without_id().clone() };
+    let answered = |sent: Batch, answer| {
+        let done = gateway.resolve(vec![repeats(0, &sent)]);
+        let bytes = done[0].1;
+        assert_eq!(replies(done).next(), Some((0, vec![answer])));
+        bytes
+    };
+    let (to, payer, kind) = (MemberId(4), MemberId(3), NoticeKind::Recall);
+    let recall =
+        Operation::Notify(Notice { to, payer, payment_id: id(nth), kind, reason: None }.into());
+    let recall = batch(3, [Request { seq: Seq(0), operation: recall.with_id(id(EACH)) }]);
+    let recalled = gateway.resolve(vec![gateway.search(0, &recall)]);
+    let bytes = recalled[0].1;
+    let sent: Batch = codec::decode(submissions(recalled).next().unwrap().bytes()).unwrap();
+    assert!(matches!(sent.annex.originals[&0], Evidence::Found(_)));
+    [
+        answered(batch(3, [offer(3, nth)]), settled(3, nth, 0)),
+        answered(batch(3, [numbered]), settled(3, nth, 0)),
+        answered(batch(4, [accept(3, nth)]), settled(3, nth, 1)),
+        bytes,
+    ]
+}
+
+#[test]
+fn a_lone_lookup_reads_a_few_pages_of_a_heavy_block() {
+    let gateway = Gateway::new();
+    for nth in (0..EACH).step_by(37).chain([EACH - 1]) {
+        let bytes = lone_lookups(&gateway, nth);
+        assert!(bytes.iter().all(|it| *it <= 48 << 10), "{nth}: {bytes:?}");
+    }
+}
+
+/// The indexes of release 0.4.0 end without the places of any directories.
+#[test]
+fn a_block_whose_directory_is_not_found_is_read_whole() {
+    let gateway = Gateway::new();
+    for name in gateway.disk.list().unwrap().into_iter().filter(|it| it.ends_with(".index")) {
+        if gateway.disk.open(&name.replace(".index", ".blocks")).is_ok() {
+            let bits = 8 * gateway.disk.open(&name).unwrap().size().unwrap();
+            (0..10).for_each(|nth| gateway.disk.flip_bit(&name, bits - 64 * (nth + 1)));
+        }
+    }
+    assert!(lone_lookups(&gateway, 100)[0] > gateway.bytes[0] / ROUNDS * 9 / 10);
+}
+
+#[test]
+fn a_damaged_page_of_a_heavy_block_gives_no_answer() {
+    let gateway = Gateway::new();
+    let names = gateway.disk.list().unwrap();
+    gateway.disk.flip_bit(names.iter().find(|it| it.ends_with(".blocks")).unwrap(), 8 * 1500);
+    let done = gateway.resolve(vec![repeats(0, &batch(1, [offer(1, 0), offer(1, OFFERS)]))]);
+    assert_eq!(replies(done).next().unwrap().1, [Answer::HistoryMissing, settled(1, OFFERS, 0)]);
 }

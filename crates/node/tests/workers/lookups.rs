@@ -144,6 +144,28 @@ fn questions_about(block: &Executed, members: &[MemberId], rng: &mut ChaCha8Rng)
     [questions, named].concat()
 }
 
+/// The same requests, and among them enough with details for the block to get a directory.
+fn weighed_down(block: Block, rules: RulesVersion, rng: &mut ChaCha8Rng) -> Block {
+    let Body { time, elapsed_us, salt, support, mut batches, .. } = block.open(rules);
+    let transfer = Operation::Transfer(Transfer::new(AccountId(1), AccountId(2), Amount(1)));
+    for _ in 0..4 {
+        let details = Details::new(vec![b'x'; rng.random_range(1900..=DETAILS_BYTES_MAX)]).unwrap();
+        let request = Request { seq: Seq(1), operation: transfer.clone().with_details(details) };
+        let client = ClientId { member: MemberId(999), number: 0 };
+        let (key, timeline, annex) = Default::default();
+        let heavy = Batch { client, key, timeline, requests: vec![request; 10], annex };
+        batches.insert(rng.random_range(0..=batches.len()), heavy);
+    }
+    let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
+    let parcel =
+        |some: &[Batch]| Parcel { ticket, bytes: some.iter().flat_map(codec::encode).collect() };
+    let parcels = Vec::from_iter(batches.chunks(3).map(parcel));
+    Block {
+        bytes: Block::pack_with(BlockTime { time, elapsed_us }, &salt, &support, &parcels),
+        ..block
+    }
+}
+
 /// Returns a word for the kind of answer.
 fn check(
     (blocks, missing): (&[Arc<Executed>], &BTreeSet<Height>),
@@ -183,7 +205,7 @@ fn check(
 /// Segments are sealed and merged, the index of ids is rewritten and the floor rises, all between the turns.
 #[test]
 fn lookups_agree_with_a_walk_through_the_blocks_while_the_history_changes() {
-    let mut kinds = BTreeSet::new();
+    let (mut kinds, mut heavy) = (BTreeSet::new(), 0);
     for seed in 0..12 {
         let (mut traffic, rng) = (Traffic::new(seed, SHAPE), &mut ChaCha8Rng::seed_from_u64(seed));
         let genesis = traffic.genesis();
@@ -198,7 +220,13 @@ fn lookups_agree_with_a_walk_through_the_blocks_while_the_history_changes() {
         let mut history = History::open(SimDisk::new(), options).unwrap();
         let (mut blocks, mut missing, mut questions) = (Vec::new(), BTreeSet::new(), Vec::new());
         for height in (1..=BLOCKS).map(Height) {
-            let executed = ledger.execute(&[traffic.block(height)]).remove(0);
+            let mut block = traffic.block(height);
+            let rules = blocks.last().map(|it: &Arc<Executed>| it.header.next_rules);
+            if let Some(rules) = rules.filter(|it| it.has_details() && rng.random_ratio(2, 3)) {
+                block = weighed_down(block, rules, rng);
+                heavy += 1;
+            }
+            let executed = ledger.execute(&[block]).remove(0);
             questions.extend(questions_about(&executed, &members, rng));
             blocks.push(executed.clone());
             if seed % 2 == 1 && height.0 < BLOCKS && rng.random_ratio(1, 30) {
@@ -242,6 +270,7 @@ fn lookups_agree_with_a_walk_through_the_blocks_while_the_history_changes() {
         }
         assert_eq!(lookups.count(), 0);
     }
+    assert!(heavy > 300, "{heavy}");
     let all = "Attempt Details End Expired Mention Missing None Original Rules";
     assert_eq!(Vec::from_iter(kinds).join(" "), all);
 }

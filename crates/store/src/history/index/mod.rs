@@ -12,6 +12,10 @@
 //!
 //! The blocks' offsets and their checksums are little-endian. A segment that has payment ids has a
 //! third table for them: see [`ids`].
+//!
+//! The [directories](Directory) of heavy blocks are frames among the pieces. If there is any, the file ends with eight
+//! bytes for each block: the place of its directory, and a checksum of that, or zeros. Nothing in the head tells of
+//! them, so release 0.4.0 reads such a file as it reads its own.
 
 pub(super) mod ids;
 pub(super) mod mentions;
@@ -20,7 +24,10 @@ pub(super) mod runs;
 pub(super) mod skip;
 pub(super) mod table;
 
-use std::{collections::VecDeque, io, vec};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io, vec,
+};
 
 use kestrel_types::{ClientId, Effect, Executed, Height};
 use serde::{Deserialize, Serialize};
@@ -33,7 +40,7 @@ use super::{
         skip::SkipIndex,
         table::{Root, TableWriter, Tables},
     },
-    segment::{Placement, Summary, piece::Piece},
+    segment::{Placement, Summary, directory::Directory, piece::Piece},
 };
 use crate::{Disk, File, frame};
 
@@ -97,6 +104,8 @@ pub(super) struct Index {
     offsets: VecDeque<u32>,
     /// As they will be in the file.
     pieces: Vec<u8>,
+    /// The places among those of the heavy blocks' directories.
+    directories: BTreeMap<Height, u32>,
     pub(super) runs: Runs,
     pub(super) postings: Postings,
     pub(super) ids: Postings,
@@ -108,6 +117,14 @@ fn piece_salt(serial: Serial, place: u32) -> u64 {
 
 fn offset_checksum(serial: Serial, nth: u64, offset: [u8; 4]) -> [u8; 4] {
     frame::checksum(serial.salt(nth), &offset).to_le_bytes()
+}
+
+fn directory_salt(serial: Serial, height: Height) -> u64 {
+    serial.salt(height.0).rotate_left(32)
+}
+
+fn place_checksum(serial: Serial, height: Height, place: [u8; 4]) -> [u8; 4] {
+    frame::checksum(!directory_salt(serial, height), &place).to_le_bytes()
 }
 
 impl Index {
@@ -127,6 +144,11 @@ impl Index {
         }
         self.postings.add(block);
         self.ids.add_keys(ids, block.header.height);
+        if let Some(directory) = Directory::of(block, summary.salt, at) {
+            let height = block.header.height;
+            self.directories.insert(height, self.pieces.len() as u32);
+            frame::append(&mut self.pieces, directory_salt(summary.serial, height), &directory);
+        }
         Piece::cut(block, summary.salt, offset + at.bytes_start, |piece, batches, mut effects| {
             let is_recorded = |effect: &Effect| matches!(effect, Effect::Recorded(_));
             let place = self.pieces.len() as u32;
@@ -146,6 +168,11 @@ impl Index {
 
     pub(super) fn offset(&self, summary: &Summary, height: Height) -> u32 {
         self.offsets[height.above(summary.first) as usize]
+    }
+
+    pub(super) fn directory(&self, summary: &Summary, height: Height) -> Option<Directory> {
+        let bytes = self.pieces.get(*self.directories.get(&height)? as usize..)?;
+        Some(frame::decode(bytes, directory_salt(summary.serial, height))?.0)
     }
 
     pub(super) fn piece(&self, summary: &Summary, place: u32) -> io::Result<Piece> {
@@ -178,6 +205,21 @@ pub(super) fn read_piece(
     payload.and_then(|payload| kestrel_types::codec::decode(&payload).ok()).ok_or_else(damaged)
 }
 
+/// The directory of a sealed segment's block, if it has one that can be read. The file has this size.
+pub(super) fn read_directory(
+    (index, size): (&IndexFile<impl File>, u64),
+    summary: &Summary,
+    height: Height,
+) -> Option<Directory> {
+    let (mut entry, after) = ([[0; 4]; 2], summary.last.above(height));
+    index.file.read_at(size.checked_sub(8 * (after + 1))?, entry.as_flattened_mut()).ok()?;
+    let [place, checksum] = entry;
+    (checksum == place_checksum(index.serial, height, place)).then_some(())?;
+    let offset = HEAD_BYTES + 8 * summary.blocks() + u64::from(u32::from_le_bytes(place));
+    let payload = frame::read(&index.file, offset, directory_salt(index.serial, height)).ok()??;
+    kestrel_types::codec::decode(&payload).ok()
+}
+
 /// Writes out the index of a segment that grows no more.
 pub(super) struct IndexWriter<F> {
     draft: Draft<F>,
@@ -188,6 +230,7 @@ pub(super) struct IndexWriter<F> {
     postings: TableWriter<Posting>,
     /// Unless the segment has no payment id.
     ids: Option<(Sorter, TableWriter<Posting>)>,
+    directories: BTreeMap<Height, u32>,
 }
 
 impl<F: File> IndexWriter<F> {
@@ -204,7 +247,8 @@ impl<F: File> IndexWriter<F> {
         draft.add_bytes(&index.pieces);
         let (clients, (runs, postings)) = (index.runs.clients().into_iter(), Default::default());
         let ids = index.ids.all().next().map(|_| (index.ids.sorter(), TableWriter::default()));
-        Ok(Self { draft, clients, runs, sorter: index.postings.sorter(), postings, ids })
+        let (sorter, directories) = (index.postings.sorter(), index.directories.clone());
+        Ok(Self { draft, clients, runs, sorter, postings, ids, directories })
     }
 
     /// Writes another slice, and says whether that was the last.
@@ -243,6 +287,12 @@ impl<F: File> IndexWriter<F> {
             postings,
             ids: self.ids.map(|(_, table)| table.finish(&mut self.draft)),
         };
+        let heights = (summary.first.0..=summary.last.0).map(Height);
+        for height in heights.take_while(|_| !self.directories.is_empty()) {
+            let place = self.directories.get(&height).map(|place| place.to_le_bytes());
+            let entry = place.map(|place| [place, place_checksum(summary.serial, height, place)]);
+            self.draft.add_bytes(entry.unwrap_or_default().as_flattened());
+        }
         Ok((tables, self.draft.publish(disk, &Head::from(Indexed::Segment(*summary, tables)))?))
     }
 }

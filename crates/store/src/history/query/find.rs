@@ -146,6 +146,15 @@ impl<D: Disk> Finder<'_, D> {
         }
     }
 
+    /// The rows of a heavy block that make or end these payments, if they can be read alone.
+    pub(super) fn rows_for(&mut self, height: Height, names: &HashSet<Name>) -> Option<Decoded> {
+        self.visit.through_directory(height, |directory, source| {
+            let excerpt = directory.excerpt(source, names)?;
+            let bytes = excerpt.stored_bytes;
+            Some((Decoded::of_excerpt(excerpt), bytes))
+        })
+    }
+
     /// A block, or as much of it as is about these payments.
     pub(super) fn block_for(
         &mut self,

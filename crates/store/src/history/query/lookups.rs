@@ -14,8 +14,9 @@ use kestrel_types::{ClientId, Height, Seq};
 use slab::Slab;
 
 use super::{
+    cache::Decoded,
     find::Finder,
-    question::{Found, FoundAttempt, Question},
+    question::{Found, FoundAttempt, Name, Question},
     search::{Node, Search, Source},
 };
 use crate::{
@@ -337,31 +338,48 @@ impl<T: Copy> Lookups<T> {
         on_answer: OnAnswer<'_, T>,
     ) {
         let mut slots = self.take_all(Source::Block(height));
-        let names = slots.iter().filter_map(|slot| self.open[*slot].search.question.name());
-        let names = HashSet::from_iter(names);
-        let block = finder.block_for(height, &names);
-        let mut mentions = Vec::with_capacity(names.len());
-        if let Ok(block) = &block {
-            ids_of(&block.block.executed, |it| {
-                let name = (it.payer, it.id);
-                mentions.extend(names.contains(&name).then_some((Some(name), it.index)));
-            });
+        let names = self.names_of(&slots);
+        if let Some(rows) = finder.rows_for(height, &names) {
+            self.answer_from(finder, (&rows, &names), &mut slots, on_answer);
         }
+        if slots.is_empty() {
+            return;
+        }
+        let block = finder.block_for(height, &names);
+        if let Ok(block) = &block {
+            self.answer_from(finder, (block, &names), &mut slots, on_answer);
+        }
+        slots.iter().for_each(|slot| self.open[*slot].search.on_miss(block.as_ref().err()));
+        self.advance(finder, &slots);
+    }
+
+    fn names_of(&self, slots: &[usize]) -> HashSet<Name> {
+        slots.iter().filter_map(|slot| self.open[*slot].search.question.name()).collect()
+    }
+
+    /// Answers those lookups that a block, or a part of one, has the answer to, and leaves the other `slots`.
+    fn answer_from<D: Disk>(
+        &mut self,
+        finder: &Finder<'_, D>,
+        (block, names): (&Decoded, &HashSet<Name>),
+        slots: &mut Vec<usize>,
+        on_answer: OnAnswer<'_, T>,
+    ) {
+        let mut mentions = Vec::with_capacity(names.len());
+        ids_of(&block.block.executed, |it| {
+            let name = (it.payer, it.id);
+            mentions.extend(names.contains(&name).then_some((Some(name), it.index)));
+        });
         mentions.sort_unstable();
         mentions.dedup();
         slots.retain(|&slot| {
-            let search = &mut self.open[slot].search;
-            let name = search.question.name();
+            let question = self.open[slot].search.question;
+            let name = question.name();
             let own = &mentions[mentions.partition_point(|(other, _)| *other < name)..];
             let own = own.iter().take_while(|(other, _)| *other == name).map(|(_, index)| *index);
-            let found = block.as_ref().ok().and_then(|block| search.question.answer_in(block, own));
-            match found {
-                Some(found) => self.answer(finder, slot, Ok(Some(found)), on_answer),
-                None => search.on_miss(block.as_ref().err()),
-            }
-            found.is_none()
+            let found = question.answer_in(block, own);
+            found.map(|found| self.answer(finder, slot, Ok(Some(found)), on_answer)).is_none()
         });
-        self.advance(finder, &slots);
     }
 
     fn read_piece<D: Disk>(

@@ -24,7 +24,12 @@ use crate::{
             table::{Cursor, Root},
         },
         segment,
-        segment::{Summary, excerpt::Interest, piece::Attempts},
+        segment::{
+            Salt, Summary,
+            directory::{self, Directory},
+            excerpt::Interest,
+            piece::Attempts,
+        },
         shared::Shared,
     },
 };
@@ -316,10 +321,45 @@ impl<'a, D: Disk> Visit<'a, D> {
         let read = || {
             let from_file = || index::read_piece(self.files.index(serial)?, &summary, place);
             let piece = kept.unwrap_or_else(from_file)?;
+            if let Some((height, batch)) = piece.large_batch()
+                && let Some(attempts) = self.through_directory(height, |directory, source| {
+                    directory.attempts(source, batch, numbers)
+                })
+            {
+                return Ok(attempts);
+            }
             self.files.cost += piece.bytes();
             piece.read(self.files.blocks(serial)?, &summary, numbers)
         };
         read().map_err(|error| self.report(serial, summary.last, &error))
+    }
+
+    /// Has `read` take a part of a heavy block, and say how many bytes that took. Errors are left for a whole read.
+    pub(super) fn through_directory<T>(
+        &mut self,
+        height: Height,
+        read: impl FnOnce(&Directory, (&D::File, Salt)) -> Option<(T, usize)>,
+    ) -> Option<T> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(height).ok().filter(|_| height >= catalog.oldest())?;
+        let summary @ Summary { serial, salt, bytes, .. } = segment.summary;
+        let directory = match segment.stage {
+            Stage::Unsealed(ref index) => {
+                let directory = index.directory(&summary, height);
+                drop(catalog);
+                directory?
+            }
+            Stage::Sealed { .. } if (bytes as usize) < directory::BLOCK_BYTES_MIN => return None,
+            Stage::Sealed { index_bytes, .. } => {
+                drop(catalog);
+                let index = self.files.index(serial).ok()?;
+                index::read_directory((index, index_bytes), &summary, height)?
+            }
+        };
+        self.files.cost += directory.bytes();
+        let (part, bytes) = read(&directory, (self.files.blocks(serial).ok()?, salt))?;
+        self.files.cost += bytes;
+        Some(part)
     }
 
     /// Asks the disk for these blocks of one segment all at once, the last first. Errors are left for the reads.

@@ -19,19 +19,23 @@ use kestrel_types::{
 use crate::history::varint;
 
 pub(super) fn encode(executed: &Executed, bytes: &mut Vec<u8>) {
-    for event in &executed.events {
-        if event.index as usize >= executed.effects.len() {
-            codec::encode_into(event, bytes);
-        } else if event.kind.is_ending() {
-            [event.from.0, event.to.0, event.amount.0]
-                .into_iter()
-                .for_each(|it| varint::put(it, bytes));
-            bytes.extend(event.currency.letters());
-            bytes.push(event.reference.as_bytes().len() as u8);
-            bytes.extend_from_slice(event.reference.as_bytes());
-        } else {
-            varint::put(event.payee.0, bytes);
-        }
+    executed.events.iter().for_each(|event| put(event, executed, bytes));
+}
+
+/// Appends one event of a block.
+#[inline]
+pub(super) fn put(event: &LedgerEvent, executed: &Executed, bytes: &mut Vec<u8>) {
+    if event.index as usize >= executed.effects.len() {
+        codec::encode_into(event, bytes);
+    } else if event.kind.is_ending() {
+        [event.from.0, event.to.0, event.amount.0]
+            .into_iter()
+            .for_each(|it| varint::put(it, bytes));
+        bytes.extend(event.currency.letters());
+        bytes.push(event.reference.as_bytes().len() as u8);
+        bytes.extend_from_slice(event.reference.as_bytes());
+    } else {
+        varint::put(event.payee.0, bytes);
     }
 }
 

@@ -135,7 +135,7 @@ impl Excerpt {
         Some(excerpt)
     }
 
-    fn empty(header: Header, skimmed: usize, stored_bytes: usize) -> Self {
+    pub(super) fn empty(header: Header, skimmed: usize, stored_bytes: usize) -> Self {
         let executed = Executed {
             block: Block { id: header.id(), bytes: Default::default() },
             body: Body::default(),
@@ -149,7 +149,13 @@ impl Excerpt {
         Self { executed, indexes: Vec::new(), skimmed, stored_bytes }
     }
 
-    fn add_request(&mut self, index: u32, client: ClientId, request: Request, effect: Effect) {
+    pub(super) fn add_request(
+        &mut self,
+        index: u32,
+        client: ClientId,
+        request: Request,
+        effect: Effect,
+    ) {
         self.indexes.push(index);
         self.executed.effects.push(effect);
         match self.executed.body.batches.last_mut() {

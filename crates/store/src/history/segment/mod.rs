@@ -13,6 +13,7 @@
 //! chose. The salt is secret so that they cannot put a frame there. Its tag makes the first block a second
 //! copy of the salt.
 
+pub(super) mod directory;
 mod events;
 pub(super) mod excerpt;
 pub(super) mod piece;

@@ -18,6 +18,7 @@ use crate::{File, frame::keyed_checksum, history::files::damaged};
 
 /// Decoding this much takes about as long as the system calls that read it.
 const PIECE_BYTES: u32 = 1024;
+const LARGE_BATCH_BYTES: u32 = 32 * PIECE_BYTES;
 const USUAL: Effect = Effect::Recorded(Outcome::Settled);
 
 /// The request that used up a sequence number.
@@ -55,6 +56,11 @@ pub(in crate::history) struct Piece {
 pub(in crate::history) struct Attempts(Vec<((ClientId, Seq), Attempt)>);
 
 impl Attempts {
+    pub(super) fn new(mut attempts: Vec<((ClientId, Seq), Attempt)>) -> Self {
+        attempts.sort_unstable_by_key(|(number, _)| *number);
+        Self(attempts)
+    }
+
     pub(in crate::history) fn get(&self, client: ClientId, seq: Seq) -> Option<&Attempt> {
         let found = self.0.binary_search_by_key(&(client, seq), |(number, _)| *number).ok()?;
         Some(&self.0[found].1)
@@ -105,6 +111,12 @@ impl Piece {
         self.length as usize
     }
 
+    /// Its block and its range of the file, if it is one batch that is large enough to be worth reading a part of.
+    pub(in crate::history) fn large_batch(&self) -> Option<(Height, Range<usize>)> {
+        let range = self.offset as usize..self.offset as usize + self.bytes();
+        (self.length >= LARGE_BATCH_BYTES).then_some((self.height, range))
+    }
+
     /// Reads it from the file of this segment's blocks, and decodes the requests that have these numbers.
     pub(in crate::history) fn read(
         &self,
@@ -146,7 +158,6 @@ impl Piece {
                 bytes = bytes.get(*skipped as usize..)?;
             }
         }
-        attempts.sort_unstable_by_key(|(number, _)| *number);
-        Some(Attempts(attempts))
+        Some(Attempts::new(attempts))
     }
 }
