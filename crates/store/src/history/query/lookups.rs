@@ -281,7 +281,7 @@ impl<T: Copy> Lookups<T> {
         };
         let first = *node.heights.start();
         let (root, skip) = if node.level > 0 {
-            let skip = catalog.skips.from(node.level, first).next().expect("the node is that");
+            let (skip, _) = catalog.skips.from(node.level, first).next().expect("the node is that");
             (skip.tables.ids, Some(skip.clone()))
         } else {
             match &catalog.segment(first).expect("the node is that").stage {

@@ -68,7 +68,7 @@ impl Span {
             if node.as_ref().is_some_and(|node| *node.heights.end() >= self.last) {
                 break;
             }
-            let nearest = catalog.skips.from(level, self.first).next();
+            let nearest = catalog.skips.from(level, self.first).next().map(|(skip, _)| skip);
             if let Some(skip) = nearest.filter(|skip| skip.first() <= self.first) {
                 node =
                     Some(Node { serial: skip.serial, level, heights: skip.first()..=skip.last() });
