@@ -32,9 +32,7 @@ assert "--lost 0,1,2" in said
 code, said = restore("before", "--lost 0,1")
 assert code == 1 and "--lost 2" in said
 
-Path("office/replica-2").mkdir()
-shutil.copytree(site.dir / "replica-2", "office/replica-2", dirs_exist_ok=True)
-shutil.copytree(site.data(2), "office/replica-2/data", dirs_exist_ok=True)
+shutil.copytree(site.data(2), "office/replica-2/data")
 code, said = restore("before", "--lost 0,1,2")
 assert code == 1 and "holds later requests" in said
 assert restore("after", "--lost 0,1")[0] == 0

@@ -28,6 +28,11 @@ A majority of compared disks does not excuse the rest, since one of them may hav
 
 `restore_gives_up_what_an_unseen_voter_holds.py`, `restore_overlooks_the_log_of_a_running_replica.py`, `restore_overlooks_a_running_replica_with_a_damaged_snapshot.py`, `recover_overlooks_the_log_of_an_observer.py`, `restore_overlooks_payments_that_an_old_disk_holds_only_in_its_snapshot.py` and `recover_overlooks_payments_in_the_snapshot_of_a_late_archive.py`.
 
+## What a test of the fix found
+
+A disk that was copied to `replica-N/data`, as the guide says, was read only if settings beside it named that directory. With `--lost` its payments were then given up.
+Every such directory is now read: `restore_overlooks_a_disk_that_was_copied_as_the_guide_says.py`.
+
 ## Cost
 
 A script that restores after all disks are lost must add `--lost`. Emptied replicas must be stopped first. A disk with a hole is refused even if another shows that those blocks were empty.

@@ -1,6 +1,6 @@
 //! What the ledger did after a backup or an archive ends. Neither can show that itself, but the old disks can.
 
-use std::{collections::HashSet, slice};
+use std::{collections::HashSet, fs, path::PathBuf, slice};
 
 use anyhow::{Context, Result};
 use kestrel_ledger::KeyState;
@@ -12,7 +12,7 @@ use kestrel_store::{
 };
 use kestrel_types::{
     Batch, BlockId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId, Operation,
-    Outcome, Request, Role, RulesVersion,
+    Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
 };
 
 use super::coverage::Coverage;
@@ -22,9 +22,27 @@ use crate::{
     revocations::{added_by, revoked_by},
 };
 
+/// The data directory of one of the old cluster's replicas.
+pub(super) struct OldDisk {
+    pub(super) id: ReplicaId,
+    pub(super) data_dir: PathBuf,
+}
+
+impl From<&Config> for OldDisk {
+    fn from(config: &Config) -> Self {
+        Self { id: config.id, data_dir: config.data_dir.clone() }
+    }
+}
+
+impl OldDisk {
+    pub(super) fn is_same(&self, other: &Self) -> bool {
+        fs::canonicalize(&self.data_dir).ok() == fs::canonicalize(&other.data_dir).ok()
+    }
+}
+
 /// A block after `end` on this disk whose batches pass the test. Fails if none does, and the disk lacks any.
 pub(super) fn later_on_disk(
-    config: &Config,
+    old: &OldDisk,
     end: &Header,
     mut test: impl FnMut(&[Batch]) -> bool,
 ) -> Result<Option<Height>> {
@@ -35,12 +53,12 @@ pub(super) fn later_on_disk(
     };
     let in_history =
         |it: &StoredBlock| Ok(read(it.header.height, &decode(it)?.executed.body.batches));
-    let found = match find_later(config, end, in_history)? {
-        None => later_in_log(config, end, |id, batches| read(id.height, batches))?,
+    let found = match find_later(old, end, in_history)? {
+        None => later_in_log(old, end, |id, batches| read(id.height, batches))?,
         found => found,
     };
     if found.is_none() {
-        let snapshots = snapshot::heights(&RealDisk::new(&config.data_dir)?)?;
+        let snapshots = snapshot::heights(&RealDisk::new(&old.data_dir)?)?;
         snapshots.into_iter().for_each(|height| coverage.note_reached(height));
         coverage.require_all_after(end.height)?;
     }
@@ -51,12 +69,12 @@ pub(super) fn later_on_disk(
 ///
 /// Only the log is synced before an answer, so after a power cut it may hold the only copy of a block.
 fn later_in_log(
-    config: &Config,
+    old: &OldDisk,
     end: &Header,
     mut test: impl FnMut(BlockId, &[Batch]) -> bool,
 ) -> Result<Option<Height>> {
     let (disk, owner) =
-        (RealDisk::new(&config.data_dir)?, Owner { cluster: config.cluster, replica: config.id });
+        (RealDisk::new(&old.data_dir)?, Owner { cluster: end.cluster, replica: old.id });
     let log = Log::scan(&disk, &Life { owner, ..Life::default() })?;
     let LogContents { blocks, withdrawn, cut_off, .. } = log.contents();
     for logged in [blocks, withdrawn, cut_off].into_iter().flatten() {
@@ -78,14 +96,14 @@ pub(super) fn later_revocations(
     stored: impl Fn(Identity) -> Option<KeyState>,
 ) -> Vec<Identity> {
     let (mut changes, mut decided) = (KeyChanges::default(), HashSet::new());
-    let report = |config: &Config, read: Result<_>| {
+    let report = |disk: &OldDisk, read: Result<_>| {
         if let Err(error) = read {
-            let dir = config.data_dir.display();
+            let dir = disk.data_dir.display();
             note(format_args!("cannot search {dir} for revocations: {error:#}"));
         }
     };
-    for config in disks(old, end) {
-        let read = find_later(&config, end, |stored| {
+    for disk in disks(old, end) {
+        let read = find_later(&disk, end, |stored| {
             let block = decode(stored)?.executed;
             let requests = block.body.requests().zip(&block.effects);
             let settled = requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled));
@@ -93,7 +111,7 @@ pub(super) fn later_revocations(
             decided.insert(stored.header.height);
             Ok(false)
         });
-        report(&config, read);
+        report(&disk, read);
     }
     // A later timeline that had lost a key may have given its id to another.
     let mut namesakes = changes.added.clone();
@@ -101,14 +119,14 @@ pub(super) fn later_revocations(
         stored(*id).is_some_and(|it| it.credential.fingerprint() != new.fingerprint())
     });
     // A log holds no outcomes. A command there counts if its sender had the right to give it.
-    for config in disks(old, end) {
-        let read = later_in_log(&config, end, |id, batches| {
+    for disk in disks(old, end) {
+        let read = later_in_log(&disk, end, |id, batches| {
             if !decided.contains(&id.height) {
                 batches.iter().for_each(|it| changes.apply_permitted(it, id, &stored));
             }
             false
         });
-        report(&config, read);
+        report(&disk, read);
     }
     let is_of_namesake = |(id, revoked): &(Identity, BlockId)| {
         namesakes.iter().any(|(other, _, added)| {
@@ -162,9 +180,22 @@ impl KeyChanges {
     }
 }
 
-pub(super) fn disks(old: &Layout, end: &Header) -> impl Iterator<Item = Config> {
-    let configs = old.configs().filter_map(|path| Config::load(&path, &[]).ok());
-    configs.filter(|it| it.cluster == end.cluster && it.data_dir.is_dir())
+/// The data directories beside the old profile: the one that each replica's settings name, and any `replica-N/data`.
+pub(super) fn disks(old: &Layout, end: &Header) -> Vec<OldDisk> {
+    let mut disks = Vec::<OldDisk>::new();
+    for id in (0..REPLICA_IDS as u8).map(ReplicaId) {
+        let config = Config::load(&old.config(id), &[]).ok();
+        if config.as_ref().is_some_and(|it| it.cluster != end.cluster) {
+            continue;
+        }
+        let copied = OldDisk { id, data_dir: old.replica(id).join("data") };
+        for disk in config.as_ref().map(OldDisk::from).into_iter().chain([copied]) {
+            if disk.data_dir.is_dir() && !disks.iter().any(|it| it.is_same(&disk)) {
+                disks.push(disk);
+            }
+        }
+    }
+    disks
 }
 
 /// A block of a newer timeline is later at any height.
@@ -174,11 +205,11 @@ pub(super) fn is_later(block: BlockId, end: &Header) -> bool {
 
 /// A block after `end` in this replica's history that passes the test.
 fn find_later(
-    config: &Config,
+    old: &OldDisk,
     end: &Header,
     mut test: impl FnMut(&StoredBlock) -> Result<bool>,
 ) -> Result<Option<Height>> {
-    let disk = RealDisk::new(&config.data_dir)?;
+    let disk = RealDisk::new(&old.data_dir)?;
     let mut segments = SegmentFiles::list(&disk)?;
     segments.retain(|it| it.last_block_of(end.cluster).is_some_and(|id| is_later(id, end)));
     for segment in segments {

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::{
     coverage::Coverage,
-    old_disks::{decode, disks, holds_requests, is_later, later_on_disk, matters},
+    old_disks::{OldDisk, decode, disks, holds_requests, is_later, later_on_disk, matters},
 };
 use crate::{
     archive::{self, register},
@@ -77,15 +77,14 @@ impl Survey {
             has_seen_mark: false,
         };
 
-        let path = |config: &Config| fs::canonicalize(&config.data_dir).ok();
-        let beside =
-            Vec::from_iter(disks(&layout, &end).filter(|it| path(it) != disk.and_then(path)));
+        let (mut beside, source) = (disks(&layout, &end), disk.map(OldDisk::from));
+        beside.retain(|it| source.as_ref().is_none_or(|source| !it.is_same(source)));
         let mut seen = Vec::new();
-        for config in beside.iter().chain(disk) {
+        for disk in beside.iter().chain(&source) {
             // An empty directory is a disk that is lost, or was never used.
-            if fs::read_dir(&config.data_dir).map_or(true, |mut files| files.next().is_some()) {
-                survey.note(config.data_dir.display().to_string(), search_disk(config, &end));
-                seen.push(config.id);
+            if fs::read_dir(&disk.data_dir).map_or(true, |mut files| files.next().is_some()) {
+                survey.note(disk.data_dir.display().to_string(), search_disk(disk, &end));
+                seen.push(disk.id);
             }
         }
         for name in archives {
@@ -98,16 +97,6 @@ impl Survey {
         for (id, searched) in block_on(async { Ok(search_replicas(old, profile, &end).await) })? {
             seen.push(id);
             survey.note(format!("the running replica {id}"), searched);
-        }
-        for settings in
-            layout.configs().filter(|it| seen.iter().all(|id| layout.config(*id) != *it))
-        {
-            let data = settings.with_file_name("data");
-            if let Err(error) = Config::load(&settings, &[])
-                && data.is_dir()
-            {
-                survey.note(data.display().to_string(), Err(error.into()));
-            }
         }
         let unseen =
             Vec::from_iter(voters.iter().filter(|id| !seen.contains(id) && !lost.contains(id)));
@@ -164,9 +153,9 @@ impl Survey {
     }
 }
 
-fn search_disk(config: &Config, end: &Header) -> Result<Later> {
+fn search_disk(disk: &OldDisk, end: &Header) -> Result<Later> {
     let mut later = Later::default();
-    let height = later_on_disk(config, end, |batches| later.ends_at(batches, end))?;
+    let height = later_on_disk(disk, end, |batches| later.ends_at(batches, end))?;
     Ok(Later { height, ..later })
 }
 
