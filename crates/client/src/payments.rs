@@ -4,7 +4,7 @@ use kestrel_api::pb;
 use kestrel_types::{Height, MemberId, Operation, PaymentId, ReadToken, Seq, TimelineId};
 
 use crate::{
-    Client, Decision, Error, FeedEntry, FeedEvent, FeedNotice, Freshness, Recorded, Since,
+    Client, Decision, Error, FeedEntry, FeedEvent, FeedNotice, Freshness, Recorded, Since, Subject,
     call::ledger, feed, protocol::Origin, since::SinceFields,
 };
 
@@ -56,6 +56,14 @@ pub struct FoundPayments {
     pub truncated_before: Option<Height>,
 }
 
+/// A claim is recorded as refused, which would invite a second payment under a new id.
+fn unless_claimed(found: Option<Recorded>) -> Result<Option<Recorded>, Error> {
+    match found.as_ref().and_then(|it| Subject::claimed_for(&it.operation)) {
+        Some(_) => Err(Error::Conflict),
+        None => Ok(found),
+    }
+}
+
 impl Client {
     /// Sends `operation` under a payment id, with no sequence number, and waits for the decision.
     ///
@@ -98,12 +106,14 @@ impl Client {
 
     /// What became of the member's own payment of this id. `None` does not rule out an attempt that is on its
     /// way. If there is none in the retained history and older history is gone, it is [`Error::TooOld`].
+    ///
+    /// It is [`Error::Conflict`] if a connector or a file has taken the id, to send the instruction under another.
     pub async fn payment(
         &self,
         id: PaymentId,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        self.own_payment(id, PaymentSearch::by_id(id), freshness).await
+        unless_claimed(self.recorded(id, None, freshness).await?)
     }
 
     /// As [`payment`](Self::payment), for an id that was first sent after `since`.
@@ -113,12 +123,25 @@ impl Client {
         id: PaymentId,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
+        unless_claimed(self.recorded(id, Some(since), freshness).await?)
+    }
+
+    /// As those two, but it also shows a [claim](Subject::claim).
+    pub async fn recorded(
+        &self,
+        id: PaymentId,
+        since: Option<Since>,
+        freshness: Freshness,
+    ) -> Result<Option<Recorded>, Error> {
         let attempt = |SinceFields { since, since_time_us }| {
             let search =
                 pb::FindPaymentsRequest { since, since_time_us, ..PaymentSearch::by_id(id).0 };
             self.own_payment(id, PaymentSearch(search), freshness)
         };
-        self.attempt_since(since, attempt).await
+        match since {
+            Some(since) => Box::pin(self.attempt_since(since, attempt)).await,
+            None => attempt(SinceFields::default()).await,
+        }
     }
 
     /// Whether the ledger would give `operation` the decision of `first`, and not call it a conflict. A payment from

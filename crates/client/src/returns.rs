@@ -39,13 +39,14 @@ impl Credit {
 }
 
 impl Client {
-    /// Sends a return under `id`, which is the return's own. It is as safe to repeat as [`pay`](Self::pay).
+    /// Sends a return under `id`, which is the return's own. It is as safe to repeat as [`pay`](Self::pay), and is
+    /// [`Error::Conflict`] if a connector or a file has sent it under that UUID.
     pub fn return_payment(
         &self,
         id: PaymentId,
         returned: Return,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        self.pay(id, returned.into())
+        self.claim_and_pay(id, returned.into())
     }
 
     /// The one payment of this id that the member has received. It is [`Error::NotFound`] if there is none, and

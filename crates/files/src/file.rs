@@ -7,13 +7,17 @@ use std::{
 };
 
 use jiff::Timestamp;
+use kestrel_client::Subject;
 use kestrel_sheet::SheetError;
 use kestrel_types::{
     AccountId, Amount, Currency, DETAILS_BYTES_MAX, MemberId, NoticeKind, Operation, PaymentId,
     Reason, ReturnOf, Transfer,
 };
 
-use crate::{details::GATHERED_BYTES_MAX, ids::IdSource};
+use crate::{
+    details::GATHERED_BYTES_MAX,
+    ids::{self, Aliases, IdSource},
+};
 
 /// A file that has passed every check that needs no ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,8 +69,7 @@ pub(crate) struct Origin {
     /// Its payer, payee, references and date as the file has them, parted by NUL. Claims hold a digest of this, so it
     /// must never change.
     pub(crate) written: String,
-    /// If it has both a UETR and a `TxId`, the id that the `TxId` alone would have given it.
-    pub(crate) id_without_uetr: Option<PaymentId>,
+    pub(crate) aliases: Aliases,
     /// The member that the file names as the debtor's bank, if it does so by id.
     pub(crate) sender: Option<MemberId>,
     /// The account that stands for the paying one in an id, if that is another.
@@ -206,7 +209,7 @@ impl PaymentFile {
         self.format == "csv"
     }
 
-    /// Whether it is one instruction in JSON, which has no name and no claims.
+    /// Whether it is one instruction in JSON, which has no name to claim.
     pub(crate) fn is_json(&self) -> bool {
         self.format == "json"
     }
@@ -252,6 +255,19 @@ impl Item {
             deadline: None,
             origin: Origin::default(),
         }
+    }
+
+    /// With the aliases that it has under this name.
+    pub(crate) fn named(mut self, subject: Subject, name: &str) -> Self {
+        self.origin.aliases = Aliases::of(subject, Some(name), self.id);
+        self
+    }
+
+    /// If it is a payment with both a UETR and a `TxId`, the id that the `TxId` alone would have given it.
+    pub(crate) fn id_without_uetr(&self) -> Option<PaymentId> {
+        let name =
+            self.names.transaction.as_ref().filter(|_| matches!(self.action, Action::Pay { .. }));
+        ids::of_transaction(name?).filter(|it| *it != self.id)
     }
 
     /// Fails if its details are too long for a payment.

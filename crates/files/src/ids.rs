@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 
+use kestrel_client::Subject;
 use kestrel_types::{AccountId, NoticeKind, PaymentId};
 
 use crate::directory::Resolved;
@@ -65,16 +66,43 @@ pub(crate) fn row_name(message_id: &str, payer: AccountId, payee: &str, referenc
 
 /// The id that a `TxId` stands for, unless there is a UETR beside it.
 pub(crate) fn of_transaction(name: &str) -> Option<PaymentId> {
-    let made = |_| PaymentId::from_name(&format!("transaction\0{name}"));
-    (name != "NOTPROVIDED").then(|| name.parse().unwrap_or_else(made))
+    (name != "NOTPROVIDED").then(|| Subject::Payment.message_id(name))
 }
 
 /// The id of a payment's return that has this `RtrId`.
 pub(crate) fn of_return(payment: PaymentId, name: &str) -> PaymentId {
-    PaymentId::from_name(&format!("return\0{payment}\0{name}"))
+    Subject::Return(payment).message_id(name)
 }
 
 /// The id of a recall or a refusal that has this name.
 pub(crate) fn of_notice(kind: NoticeKind, payment: PaymentId, name: &str) -> PaymentId {
-    PaymentId::from_name(&format!("notice\0{}\0{payment}\0{name}", kind.number()))
+    Subject::Notice(kind, payment).message_id(name)
+}
+
+/// The ids under which other ways in would send a transaction. [`Subject`] says why there are several.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Aliases {
+    pub(crate) subject: Subject,
+    /// Those to claim before it is sent.
+    pub(crate) claimed: Vec<PaymentId>,
+    /// The one that is only looked up. A text names a return or a notice only within its payment, so a claim on its bare
+    /// id could bar another instruction.
+    pub(crate) sought: Option<PaymentId>,
+}
+
+impl Aliases {
+    /// Those of a transaction that has this `name`, and is sent under `own`.
+    pub(crate) fn of(subject: Subject, name: Option<&str>, own: PaymentId) -> Self {
+        let Some(name) = name else { return Self::default() };
+        let mut claimed = subject.ids(name);
+        let is_local = subject != Subject::Payment && name.parse::<PaymentId>().is_err();
+        let sought = is_local.then(|| claimed.remove(0));
+        claimed.retain(|it| *it != own);
+        claimed.shrink_to_fit();
+        Self { subject, claimed, sought }
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = PaymentId> {
+        self.claimed.iter().copied().chain(self.sought)
+    }
 }

@@ -12,7 +12,7 @@ from typing import Any, Self
 
 from google.protobuf.message import Message
 
-from . import errors, model
+from . import aliases, errors, model
 from .continuity import Continuity, height_of
 from .driver import ROUND_PAUSE_S, Driver, M
 from .events import FeedPage, FoundPayments, feed_page
@@ -226,6 +226,16 @@ class Client(Reports):
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 operations, each under its id, and gives each one's result."""
 
+        def send(some: aliases.Payments) -> aliases.Results:
+            return self._pay_all(some, timeline, since) if some else []
+
+        barred = aliases.barred(self, payments, send)
+        results = iter(send([it for at, it in enumerate(payments) if at not in barred]))
+        return [barred[at] if at in barred else next(results) for at in range(len(payments))]
+
+    def _pay_all(
+        self, payments: aliases.Payments, timeline: int | None, since: int | datetime | None
+    ) -> aliases.Results:
         def send(which: Iterable[int], named: Since) -> list[Decision | errors.KestrelError]:
             wire = [model.wire_payment(*payments[at]) for at in which]
             return self._send(0, wire, timeline, since=named.token, since_time_us=named.time_us)
@@ -422,8 +432,15 @@ class Client(Reports):
     ) -> Recorded | None:
         """What became of the member's own payment. `None` does not rule out an attempt on its way.
 
-        If the retained history has none and older history is gone, it raises `TooOld`.
+        If the retained history has none and older history is gone, it raises `TooOld`. It raises
+        `Conflict` if a connector or a file has taken the id, to send the instruction under another.
         """
+        own = self._recorded(payment_id, freshness)
+        if own and aliases.is_claim(own):
+            raise aliases.taken(payment_id)
+        return own
+
+    def _recorded(self, payment_id: str | uuid.UUID, freshness: Freshness) -> Recorded | None:
         found = self.find_payments(
             payment_id, payer=self.member, freshness=freshness, with_notices=True
         )

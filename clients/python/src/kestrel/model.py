@@ -382,12 +382,24 @@ def whole(number: int) -> int:
     return operator.index(number)
 
 
+class NamedId(str):
+    """A payment id that remembers the name from which it was made."""
+
+    name: str
+
+
 def payment_id_of(name: str) -> str:
-    """The payment id that stands for a name, such as an invoice number. Rust gives the same."""
+    """The payment id that stands for a name, such as an invoice number. Rust gives the same.
+
+    Pass it to `pay` as it is, and not as a stored copy. `pay` then knows the name, and does not
+    repeat what a connector or a file has sent under it.
+    """
     id = bytearray(blake3(name.encode(), derive_key_context="kestrel payment id v1").digest(16))
     # These are the bits of a UUID of version 8.
     id[6], id[8] = 0x80 | id[6] & 0x0F, 0x80 | id[8] & 0x3F
-    return hyphenated(id.hex())
+    named = NamedId(hyphenated(id.hex()))
+    named.name = name
+    return named
 
 
 def hyphenated(digits: str) -> str:

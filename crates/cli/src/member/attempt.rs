@@ -34,9 +34,14 @@ pub(super) async fn send(
     key @ Key { client, seq, id, .. }: Key,
     operation: &Operation,
 ) -> Result<Decision, Error> {
-    let operation = id.into_iter().fold(operation.clone(), Operation::with_id);
     // The block puts off the queueing, so a command that has been told to stop sends nothing more.
     let answer = async {
+        if let Some(id) = id.filter(|_| !has_own_id) {
+            let name = id.to_string();
+            Box::pin(session.client.claim_aliases(timeline, since, client, &name, operation))
+                .await?;
+        }
+        let operation = id.into_iter().fold(operation.clone(), Operation::with_id);
         match (timeline, since) {
             (_, Some(since)) => {
                 session.client.submit_since(timeline, since, client, seq, operation).await
@@ -111,9 +116,9 @@ async fn payment(
     id: PaymentId,
     since: Option<Since>,
 ) -> Result<Option<Recorded>, Error> {
-    let retained = session.client.payment(id, Freshness::Linearizable).await;
+    let retained = session.client.recorded(id, None, Freshness::Linearizable).await;
     let (Err(Error::TooOld), Some(since)) = (&retained, since) else { return retained };
-    match session.client.payment_since(since, id, Freshness::Linearizable).await {
+    match session.client.recorded(id, Some(since), Freshness::Linearizable).await {
         // A `since` that the ledger has not reached rules nothing out.
         Err(Error::Invalid(_)) => retained,
         found => found,

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use kestrel_api::{json::encode, pb};
-use kestrel_client::{Freshness, PaymentSearch};
+use kestrel_client::{Freshness, PaymentSearch, Subject};
 use kestrel_types::{Height, MemberId, PaymentId};
 
 use super::{
@@ -43,6 +43,10 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let mut lines = Vec::from_iter(found.entries.iter().map(describe_entry));
     lines.extend(found.events.iter().map(describe_event));
     lines.extend(found.notices.iter().map(describe_notice));
+    let sent = found.entries.iter().filter_map(|it| it.sent.as_ref());
+    lines.extend(sent.filter_map(|it| Subject::claimed_for(&it.request.operation)).map(|id| {
+        format!("That transfer of zero only took this id for an instruction that may have been paid: see `kestrel payment {id}`.")
+    }));
     if lines.is_empty() {
         lines.push("none so far among the payments that have an id. One that is still on its way may yet settle.".into());
     }

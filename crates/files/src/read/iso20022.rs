@@ -3,6 +3,7 @@
 use std::{borrow::Cow, cell::OnceCell};
 
 use jiff::{SignedDuration, Timestamp, civil::Date, tz::Offset};
+use kestrel_client::Subject;
 use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
 use roxmltree::Document;
 
@@ -20,7 +21,7 @@ use crate::{
     Action, Directory, Due, FileError, Item, Names, Original, PaymentFile, Terms,
     directory::Resolved,
     file::Origin,
-    ids::{self, IdMaker, IdSource},
+    ids::{self, Aliases, IdMaker, IdSource},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -283,10 +284,11 @@ impl<'a> Reader<'a> {
             remittance.into_iter().flat_map(Element::leaves).map(|it| format!("\0{}", it.text())),
         );
         let (id, source) = id.unwrap_or_else(|| self.ids.of_row(self.message_id, from, &to, plain));
+        let name = names.transaction.as_deref().filter(|it| *it != "NOTPROVIDED");
         let origin = Origin {
             source,
             written,
-            id_without_uetr: by_transaction_id(&names).map(|(id, _)| id).filter(|it| *it != id),
+            aliases: Aliases::of(Subject::Payment, name, id),
             sender: from.member,
             payer_in_id: Some(from.account_in_id).filter(|it| *it != from.account),
             is_reference_structured: structured.is_some(),
@@ -353,6 +355,7 @@ impl<'a> Reader<'a> {
         let reason = reason([transaction].into_iter().chain(group), "RtrRsnInf")?;
         let written = format!("{payment_id}\0{}", self.date(transaction)?);
         let is_original_vague = payer.is_none() && transaction.text_at(&["OrgnlUETR"])?.is_none();
+        let aliases = Aliases::of(Subject::Return(payment_id), own.as_deref(), id);
         Ok(Item {
             line: transaction.line(),
             id,
@@ -366,7 +369,7 @@ impl<'a> Reader<'a> {
             },
             details: self.shared.with(transaction)?.into_details(),
             deadline: None,
-            origin: Origin { source, written, is_original_vague, ..Origin::default() },
+            origin: Origin { source, written, aliases, is_original_vague, ..Origin::default() },
         })
     }
 

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use jiff::{SignedDuration, Timestamp};
+use kestrel_client::Subject;
 use kestrel_types::{
     Amount, Currency, MemberId, NoticeKind, OFFER_LIFETIME_MS_MAX, PaymentId, Reason, ReturnOf,
 };
@@ -193,7 +194,7 @@ impl Payment {
         let names = Names {
             instruction: None,
             end_to_end: reference.filter(|it| identifier(it).is_some()).map(String::from),
-            transaction: Some(self.id).filter(|it| it.parse::<PaymentId>().is_err()),
+            transaction: Some(self.id.clone()).filter(|it| it.parse::<PaymentId>().is_err()),
         };
         let mut elements = json!({
             "PmtId": { "EndToEndId": names.end_to_end, "TxId": names.transaction, "UETR": uetr(id) },
@@ -205,7 +206,11 @@ impl Payment {
         let deadline = lifetime.and_then(|it| instructed.checked_add(it).ok());
         let action = Action::Pay { transfer, currency, lifetime_ms };
         Ok((
-            Item { deadline, details: encode(elements), ..item(id, names, action) },
+            Item {
+                deadline,
+                details: encode(elements),
+                ..item(id, names, action).named(Subject::Payment, &self.id)
+            },
             Some(instructed),
         ))
     }
@@ -267,7 +272,8 @@ impl Return {
             "RtrRsnInf": { "AddtlInf": lines(self.text.as_deref(), 105) },
         }));
         let action = Action::Return { payer, of, amount, currency, original };
-        let item = item(ids::of_return(payment_id, &name), names, action);
+        let item = item(ids::of_return(payment_id, &name), names, action)
+            .named(Subject::Return(payment_id), &self.id);
         Ok((Item { details, ..item }, Some(time(&self.instructed)?)))
     }
 }
@@ -292,7 +298,8 @@ impl Notice {
             self.reason.as_deref().map(|it| reason(Some(it))).transpose()?,
         );
         let action = Action::Notice { kind, payment_id, to, reason, original: Original::default() };
-        let item = item(ids::of_notice(kind, payment_id, &name), Names::default(), action);
+        let item = item(ids::of_notice(kind, payment_id, &name), Names::default(), action)
+            .named(Subject::Notice(kind, payment_id), &self.id);
         Ok((Item { details, ..item }, Some(time(&self.instructed)?)))
     }
 }

@@ -66,9 +66,9 @@ impl PaymentFile {
                 .map_err(|why| FileError::Whole(format!("the total {why}")))?;
         }
         let mut lines = HashMap::with_capacity(count);
-        for Item { id, line, action, origin, .. } in &file.items {
+        for item @ Item { id, line, action, .. } in &file.items {
             let payer = if let Action::Answer { payer, .. } = action { *payer } else { None };
-            let ids = [(Some(id), "id"), (origin.id_without_uetr.as_ref(), "TxId")];
+            let ids = [(Some(*id), "id"), (item.id_without_uetr(), "TxId")];
             for (id, kind) in ids.into_iter().filter_map(|(id, kind)| Some((id?, kind))) {
                 if let Some(first) = lines.insert((id, payer), line) {
                     let why =

@@ -1,5 +1,6 @@
 //! The messages that move no money: a recall (camt.056), its refusal (camt.029) and a request for a status (pacs.028).
 
+use kestrel_client::Subject;
 use kestrel_types::{MemberId, NoticeKind, Reason};
 
 use super::{
@@ -89,8 +90,9 @@ impl Reader<'_> {
             original,
         };
         let id = ids::of_notice(kind, payment_id, &name);
-        let item =
-            Item::new(transaction.line(), id, Names { transaction: Some(name), ..names }, action);
+        let names = Names { transaction: Some(name.clone()), ..names };
+        let item = Item::new(transaction.line(), id, names, action)
+            .named(Subject::Notice(kind, payment_id), &name);
         Ok(Item { details: self.shared.with(transaction)?.into_details(), ..item })
     }
 

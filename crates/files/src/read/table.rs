@@ -2,6 +2,7 @@
 //!
 //! The sender's total shows a lost row, a split amount and a wrong unit. What it cannot show is refused here.
 
+use kestrel_client::Subject;
 use kestrel_sheet::{Columns, Row};
 use kestrel_types::{Amount, Currency, InvalidAmount, PaymentId};
 
@@ -10,7 +11,7 @@ use crate::{
     Action, Directory, FileError, Item, Names, PaymentFile, Terms,
     directory::Party,
     file::Origin,
-    ids::{IdMaker, IdSource},
+    ids::{Aliases, IdMaker, IdSource},
     text::{cut_short, ends_within_a_row},
 };
 
@@ -212,6 +213,7 @@ fn payment(
         origin: Origin {
             source,
             written: [&from.written, &to.written, reference].join("\0"),
+            aliases: Aliases::of(Subject::Payment, row.text("id"), id),
             payer_in_id: Some(from.account_in_id).filter(|it| *it != from.account),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,

@@ -6,6 +6,7 @@ use kestrel_types::{Operation, Place};
 use super::{
     Doubt, Run,
     claim::{self, Version},
+    rivals::{Contest, Rows, doubt_of_alias},
     submit::Answer,
 };
 use crate::{Item, ids::IdSource};
@@ -26,70 +27,56 @@ impl Run<'_> {
 
     /// Claims each id under which the ledger could take two payments for one, or one for two.
     pub(super) async fn claim_rows(&mut self, versions: &[Version]) -> Result<Vec<Binding>, Error> {
-        let answers = self.submit_rest(&self.row_claims(), drop).await;
-        self.bindings(answers, versions).await
+        let ceded = Box::pin(self.ceded_rows()).await?;
+        let answers = self.submit_rest(&self.row_claims(&ceded), drop).await;
+        self.bindings(answers, &ceded, versions).await
     }
 
-    pub(super) fn row_claims(&self) -> Vec<Operation> {
-        let claims =
-            |item| [needs_claim(item).then(|| claim::of_transaction(item)), claim::of_uetr(item)];
-        self.file.items.iter().flat_map(claims).flatten().collect()
+    /// The claims of all rows but the `ceded` ones.
+    pub(super) fn row_claims(&self, ceded: &Rows) -> Vec<Operation> {
+        let rows = self.file.items.iter().enumerate().filter(|(at, _)| !ceded.contains(at));
+        let mut claims = Vec::new();
+        for (_, item) in rows {
+            claims.extend(needs_claim(item).then(|| claim::of_transaction(item)));
+            claims.extend(item.origin.aliases.claimed.iter().map(|it| claim::of_alias(item, *it)));
+        }
+        claims
     }
 
     /// What the `answers` to the [rows' claims](Self::row_claims) mean for each row.
     pub(super) async fn bindings(
         &self,
         answers: Vec<Answer>,
+        ceded: &Rows,
         versions: &[Version],
     ) -> Result<Vec<Binding>, Error> {
-        let (items, mut answers) = (&self.file.items, answers.into_iter());
-        let mut place_if =
-            |is_claimed: bool, doubt| match is_claimed.then(|| answers.next()).flatten() {
-                Some(Err(Error::Conflict)) => Ok(Err(doubt)),
-                answer => answer.transpose().map(|it| Ok(it.map(|decision| decision.place))),
-            };
-        let mut contested = Vec::new();
+        let (mut answers, mut contest) = (answers.into_iter(), Contest::default());
         let bind = |(at, item): (usize, &Item)| {
-            let doubt = match item.origin.source {
-                IdSource::Transaction => Doubt::UsedTransactionId,
-                _ => Doubt::OtherCustomer,
+            if ceded.contains(&at) {
+                return Ok(Err(doubt_of_alias(item, item.id)));
+            }
+            let own = needs_claim(item).then(|| answers.next()).flatten();
+            for (alias, answer) in item.origin.aliases.claimed.iter().zip(answers.by_ref()) {
+                contest.note(at, *alias, answer)?;
+            }
+            let claimed = match (own, &item.origin.source) {
+                (Some(Err(Error::Conflict)), IdSource::Transaction) => {
+                    return Ok(Err(Doubt::UsedTransactionId));
+                }
+                (Some(Err(Error::Conflict)), _) => return Ok(Err(Doubt::OtherCustomer)),
+                (answer, _) => answer.transpose()?.map(|decision| decision.place),
             };
-            let own = place_if(needs_claim(item), doubt)?;
-            let beside = place_if(item.origin.id_without_uetr.is_some(), Doubt::UsedTransactionId)?;
             // Release 0.3.0 sent an id that is made from the name with only the name's claim.
             let of_file = versions.iter().find(|it| at < it.content.count).map(|it| it.claimed);
             let of_file = of_file.filter(|_| item.origin.source.is_made());
-            let own = own.map(|claimed| claimed.map(|own| of_file.unwrap_or(own)));
-            contested.extend(beside.is_err().then_some((at, own)));
-            Ok(beside.and(own))
+            Ok(Ok(claimed.map(|own| of_file.unwrap_or(own))))
         };
-        let mut bindings: Vec<_> =
-            items.iter().enumerate().map(bind).collect::<Result<_, Error>>()?;
-        if !contested.is_empty() {
-            Box::pin(self.keep_earlier_payments(contested, &mut bindings)).await?;
+        let rows = self.file.items.iter().enumerate();
+        let mut bindings: Vec<_> = rows.map(bind).collect::<Result<_, Error>>()?;
+        for (at, alias) in Box::pin(self.lost_rows(contest)).await? {
+            bindings[at] = Err(doubt_of_alias(&self.file.items[at], alias));
         }
         Ok(bindings)
-    }
-
-    /// A row that was paid under its UETR before anything else took its `TxId` stays paid, and so keeps its other binding.
-    async fn keep_earlier_payments(
-        &self,
-        contested: Vec<(usize, Binding)>,
-        bindings: &mut [Binding],
-    ) -> Result<(), Error> {
-        let paid = self.find_many(self.ids_of(contested.iter().map(|(at, _)| *at)), true).await?;
-        let bare =
-            paid.keys().filter_map(|at| Some((*at, self.file.items[*at].origin.id_without_uetr?)));
-        let rivals = self.find_many(bare.collect(), true).await?;
-        for (at, binding) in contested {
-            if let (Some(own), Some(rival)) = (paid.get(&at), rivals.get(&at))
-                && own.decision.place < rival.decision.place
-                && self.is_same(at, &own.operation)
-            {
-                bindings[at] = binding;
-            }
-        }
-        Ok(())
     }
 
     /// Records for ever that the file was sent late, if it is. It is [`Error::TooOld`] if such a run is past

@@ -138,9 +138,13 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {written}"))
 }
 
-/// The claim that uses up the `TxId` beside a UETR, so that it is paid neither alone nor beside another.
-pub(super) fn of_uetr(item: &Item) -> Option<Operation> {
-    Some(claim(item.origin.id_without_uetr?, format!("uetr {}", item.id)))
+/// The claim that uses up one of a row's aliases. For the `TxId` beside a UETR, that keeps it from being paid alone or
+/// beside another.
+pub(super) fn of_alias(item: &Item, alias: PaymentId) -> Operation {
+    match item.id_without_uetr() == Some(alias) {
+        true => claim(alias, format!("uetr {}", item.id)),
+        false => item.origin.aliases.subject.claim(item.id).with_id(alias),
+    }
 }
 
 /// The claim that uses up the id of an instant payment whose time is up, so that no attempt which is still on its way
@@ -287,7 +291,7 @@ mod tests {
         let mut by_name = offer[0].clone();
         by_name.origin.source = IdSource::Transaction;
         let mut with_both = offer[0].clone();
-        with_both.origin.id_without_uetr = Some(PaymentId::from_name("transaction\x00000001"));
+        with_both.names.transaction = Some("000001".into());
         let message = include_bytes!("../../../../docs/files/pacs.008.xml");
         let mut message = PaymentFile::read(message, &directory, &Terms::default()).unwrap();
         message.message_id = Some("1".into());
@@ -296,7 +300,7 @@ mod tests {
             wages.renaming("1", "2"),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
-            of_uetr(&with_both).unwrap(),
+            of_alias(&with_both, with_both.id_without_uetr().unwrap()),
         ];
         let (client, seq, _) = of_late_run("wages");
         let sampled = slot_id(&likeness(&message, &offer[0]).unwrap(), 0);

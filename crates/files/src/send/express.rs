@@ -18,6 +18,7 @@ use super::{
     claim::{Content, Kind},
     enquire,
     history::SEARCHED_MAX,
+    rivals::Rows,
     send_with,
     watch::Watch,
 };
@@ -110,11 +111,9 @@ impl Express {
     }
 
     async fn claim_and_pay(&self, run: &mut Run<'_>) -> Result<Option<Vec<Status>>, SendError> {
-        let (file, mut bindings) = (run.file, vec![Ok(None); run.file.items.len()]);
-        let mut named_at = None;
-        if !could_pay_twice(file) {
-            return Ok(Some(run.pay(&bindings).await?));
-        } else if file.needs_claims() {
+        let (file, ceded, mut named_at) = (run.file, Rows::new(), None);
+        let mut claims = run.row_claims(&ceded);
+        let answers = if file.needs_claims() {
             // A copy that is known already must not take the name or the `TxId` of its original.
             if !self.watch.clears(run, Height(0)).await? {
                 return Ok(None);
@@ -124,13 +123,24 @@ impl Express {
             if file.items.len() > SEARCHED_MAX && run.try_claim(name.clone()).await?.is_none() {
                 return Ok(None);
             }
-            let claims = Vec::from_iter([name].into_iter().chain(run.row_claims()));
+            claims.insert(0, name);
             let mut answers = run.submit_rest(&claims, drop).await;
             match answers.remove(0) {
                 Err(Error::Conflict) => return Ok(None),
                 claimed => named_at = Some(claimed?.place.height),
             }
-            bindings = run.bindings(answers, &[]).await?;
+            answers
+        } else {
+            run.submit_rest(&claims, drop).await
+        };
+        let bindings = match run.bindings(answers, &ceded, &[]).await {
+            Err(error) if !file.needs_claims() => {
+                return Ok(Some(vec![Status::Unknown(error); file.items.len()]));
+            }
+            bindings => bindings?,
+        };
+        if !could_pay_twice(file) {
+            return Ok(Some(run.pay(&bindings).await?));
         }
         // A date rules out older history only if no attempt is recorded before it.
         let created = file.created.unwrap_or(Timestamp::MIN);

@@ -12,12 +12,13 @@ mod history;
 mod old;
 mod operation;
 mod recorded;
+mod rivals;
 mod status;
 mod submit;
 mod unclaimed;
 mod watch;
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc, time::Instant};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_client::{Client, Error, Freshness};
@@ -73,12 +74,26 @@ struct Common {
     offers: Arc<KnownOffers>,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
     ends_late_offers: bool,
+    /// When the last linearizable read began. It is held during the next.
+    caught_up: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers) = Default::default();
-        Self { reads: Semaphore::new(READS_MAX), accounts, offers, ends_late_offers }
+        let (accounts, offers, caught_up) = Default::default();
+        Self { reads: Semaphore::new(READS_MAX), accounts, offers, ends_late_offers, caught_up }
+    }
+
+    /// Has later reads show all that was acknowledged before this call. Calls that wait together share one trip.
+    async fn catch_up(&self, client: &Client) -> Result<(), Error> {
+        let asked = Instant::now();
+        let mut last = self.caught_up.lock().await;
+        if last.is_none_or(|it| it <= asked) {
+            let began = Instant::now();
+            Box::pin(client.member(client.identity().member, Freshness::Linearizable)).await?;
+            *last = Some(began);
+        }
+        Ok(())
     }
 
     /// Makes a read in its turn.
@@ -251,16 +266,12 @@ impl Run<'_> {
         self.late.binary_search(&row).is_ok()
     }
 
-    /// Each row as a conflict. One that has lost a claim has the place of what its id or its `TxId` has paid.
+    /// Each row as a conflict. One that has lost a claim has the place of what its id or an alias has paid.
     async fn withhold(&self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
-        let lost = (0..bindings.len()).filter(|at| bindings[*at].is_err());
-        let bare =
-            lost.clone().filter_map(|at| Some((at, self.file.items[at].origin.id_without_uetr?)));
-        let mut found = self.find_many(bare.collect(), true).await?;
-        found.extend(self.find_many(self.ids_of(lost), true).await?);
+        let lost = Vec::from_iter((0..bindings.len()).filter(|at| bindings[*at].is_err()));
+        let places = self.places_of(&lost).await?;
         let status = |(at, binding): (usize, &Binding)| {
-            let doubt = binding.err().unwrap_or(Doubt::UsedId);
-            Status::Withheld(doubt, found.get(&at).and_then(place_of_payment))
+            Status::Withheld(binding.err().unwrap_or(Doubt::UsedId), places.get(&at).copied())
         };
         Ok(bindings.iter().enumerate().map(status).collect())
     }

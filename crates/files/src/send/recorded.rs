@@ -12,7 +12,7 @@ use crate::details;
 impl Run<'_> {
     /// What the retained history has under one of the member's ids.
     pub(super) async fn find(&self, id: PaymentId) -> Result<Option<Recorded>, Error> {
-        match self.common.read(Box::pin(self.client.payment(id, Freshness::Session))).await {
+        match self.common.read(Box::pin(self.client.recorded(id, None, Freshness::Session))).await {
             // The file is newer than whatever is past retention, or else its `since` stops all that it sends.
             Err(Error::TooOld) => Ok(None),
             found => found,

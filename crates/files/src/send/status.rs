@@ -42,6 +42,8 @@ pub enum Doubt {
     UsedId,
     /// Its `TxId` or `RtrId` was used for a transaction that differs.
     UsedTransactionId,
+    /// Another way in, which derives another id from its name, has sent it or has begun to.
+    OtherWay,
     /// Its id has also been sent for other customers behind the same accounts.
     OtherCustomer,
     /// An equal payment was recorded under its id before this row claimed it.
@@ -58,6 +60,9 @@ impl Doubt {
             Self::UsedId => "Its id was used with another amount, reference, account or option.",
             Self::UsedTransactionId => {
                 "Its TxId or RtrId was used with other parties, date, text or UETR."
+            }
+            Self::OtherWay => {
+                "Its id was used in another form: JSON, ISO 20022, CSV, a command or a library."
             }
             Self::OtherCustomer => "Its id has also been sent with another party at the same bank.",
             Self::EarlierFile => "Its id was used for an equal payment, perhaps of another file.",
@@ -83,6 +88,10 @@ impl Doubt {
                 "This run sent no row. If the file was never sent, or neither it nor the directory has changed since, \
                  give --late, which pays the rest under the same ids. If it has been edited or saved again, that could \
                  pay a row twice: check your statement, and put only the unpaid rows in a new file."
+            }
+            Self::OtherWay => {
+                "--report gives the place of what each id has paid. For a row with none, repeat it in the form that \
+                 it first had. If that is a conflict with no place too, neither form can pay it: give it a new id."
             }
             Self::UsedId | Self::UsedTransactionId | Self::OtherCustomer | Self::EarlierFile => {
                 "--report gives the place of what each id has paid. Check your records, and put only the payments \

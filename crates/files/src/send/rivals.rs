@@ -1,0 +1,128 @@
+//! Finds the rows that another way in has sent, or has begun to send, under one of their [aliases](crate::ids::Aliases).
+
+use std::collections::{HashMap, HashSet};
+
+use kestrel_client::{Error, Recorded, Subject};
+use kestrel_types::{PaymentId, Place};
+
+use super::{Doubt, Run, claim, recorded::place_of_payment, submit::Answer};
+use crate::Item;
+
+/// Positions in the file.
+pub(super) type Rows = HashSet<usize>;
+/// An alias, and the position of its row.
+type Alias = (usize, PaymentId);
+
+/// The claims on aliases that were not recorded.
+#[derive(Default)]
+pub(super) struct Contest {
+    /// The ledger has something else under these.
+    taken: Vec<Alias>,
+    /// The rows with an alias that may have been used before the retained history.
+    too_old: Rows,
+}
+
+impl Contest {
+    pub(super) fn note(
+        &mut self,
+        row: usize,
+        alias: PaymentId,
+        answer: Answer,
+    ) -> Result<(), Error> {
+        match answer {
+            Err(Error::Conflict) => self.taken.push((row, alias)),
+            Err(Error::TooOld) => _ = self.too_old.insert(row),
+            answer => _ = answer?,
+        }
+        Ok(())
+    }
+}
+
+impl Run<'_> {
+    /// Rows whose own ids another way has claimed. They claim nothing, so that it can still pay if it was interrupted.
+    pub(super) async fn ceded_rows(&self) -> Result<Rows, Error> {
+        let items = &self.file.items;
+        let rows = (0..items.len()).filter(|at| !items[*at].origin.aliases.claimed.is_empty());
+        let mut found = self.find_many(self.ids_of(rows), false).await?;
+        found.retain(|_, it| Subject::claimed_for(&it.operation).is_some());
+        Ok(found.into_keys().collect())
+    }
+
+    /// The rows that must not be sent, each with the alias that it has lost. A row that is recorded itself keeps its
+    /// outcome, whatever has become of its aliases.
+    pub(super) async fn lost_rows(
+        &self,
+        contest: Contest,
+    ) -> Result<HashMap<usize, PaymentId>, Error> {
+        let (items, Contest { taken, too_old }) = (&self.file.items, contest);
+        let is_rival =
+            |at: usize, it: &Recorded| items[at].origin.aliases.subject.is_rival(&it.operation);
+        let found = self.find_aliases(&taken, true).await?;
+        let lost = taken.iter().filter(|(at, id)| found.get(id).is_none_or(|it| is_rival(*at, it)));
+        let mut lost: HashMap<_, _> = lost.copied().collect();
+
+        let sought =
+            items.iter().enumerate().filter_map(|(at, it)| Some((at, it.origin.aliases.sought?)));
+        let sought = Vec::from_iter(sought);
+        if !sought.is_empty() {
+            self.common.catch_up(self.client).await?;
+            // A sample serves for a long list of notices, which move no money.
+            let found = self.find_aliases(&sought, items[0].action.money().is_some()).await?;
+            lost.extend(
+                sought
+                    .iter()
+                    .copied()
+                    .filter(|(at, id)| found.get(id).is_some_and(|it| is_rival(*at, it))),
+            );
+        }
+
+        let doubtful = Rows::from_iter(lost.keys().chain(&too_old).copied());
+        let own = self.find_many(self.ids_of(doubtful.into_iter()), true).await?;
+        if too_old.iter().any(|at| !own.contains_key(at) && !lost.contains_key(at)) {
+            return Err(Error::TooOld);
+        }
+        let is_recorded = |at: usize, it: &Recorded| {
+            self.is_same(at, &it.operation) || claim::is_of_late_offer(&it.operation)
+        };
+        lost.retain(|at, _| !own.get(at).is_some_and(|it| is_recorded(*at, it)));
+        Ok(lost)
+    }
+
+    /// Where the ledger has recorded each of these rows under its own id, or else under an alias.
+    pub(super) async fn places_of(&self, rows: &[usize]) -> Result<HashMap<usize, Place>, Error> {
+        let items = &self.file.items;
+        let ids = |at: &usize| {
+            let (at, item) = (*at, &items[*at]);
+            item.origin.aliases.all().chain([item.id]).map(move |id| (at, id))
+        };
+        let ids = Vec::from_iter(rows.iter().flat_map(ids));
+        let found = self.find_aliases(&ids, true).await?;
+        let place = |(at, id): Alias| {
+            let Item { id: own, origin, .. } = &items[at];
+            let is_meant =
+                |it: &&Recorded| id == *own || origin.aliases.subject.is_rival(&it.operation);
+            Some((at, place_of_payment(found.get(&id).filter(is_meant)?)?))
+        };
+        Ok(ids.into_iter().filter_map(place).collect())
+    }
+
+    /// As [`find_many`](Self::find_many), where a row may have several ids, and rows may share one.
+    async fn find_aliases(
+        &self,
+        aliases: &[Alias],
+        is_exact: bool,
+    ) -> Result<HashMap<PaymentId, Recorded>, Error> {
+        let mut seen = HashSet::new();
+        let ids = Vec::from_iter(aliases.iter().map(|(_, id)| *id).filter(|id| seen.insert(*id)));
+        let found = self.find_many(ids.iter().copied().enumerate().collect(), is_exact).await?;
+        Ok(found.into_iter().map(|(nth, recorded)| (ids[nth], recorded)).collect())
+    }
+}
+
+/// Why a row is not sent once another has this id of its.
+pub(super) fn doubt_of_alias(item: &Item, id: PaymentId) -> Doubt {
+    match item.id_without_uetr() == Some(id) {
+        true => Doubt::UsedTransactionId,
+        false => Doubt::OtherWay,
+    }
+}
