@@ -6,6 +6,7 @@ import subprocess
 import urllib.error
 import urllib.request
 import uuid
+from pathlib import Path
 from typing import Any
 
 from cluster import KESTREL, PATIENCE_S, Cluster
@@ -19,8 +20,8 @@ def rent(name: str, number: int) -> str:
 
 
 class Connector:
-    def __init__(self, cluster: Cluster, member: int) -> None:
-        self.command = [KESTREL, "connect", "--json", "--profile", cluster.dir / "cluster.toml"]
+    def __init__(self, cluster: Cluster, member: int, program: Path = KESTREL) -> None:
+        self.command = [program, "connect", "--json", "--profile", cluster.dir / "cluster.toml"]
         self.command += ["--key", cluster.key(member), "--deadline-ms", str(PATIENCE_S * 1_000)]
         self.start()
         atexit.register(self.kill)

@@ -121,17 +121,37 @@ impl Client {
         self.submit_since(None, since, 0, Seq(0), operation.with_id(Subject::bare_id(name))).await
     }
 
-    /// As [`pay`](Self::pay), after it has claimed the aliases.
-    pub(crate) fn claim_and_pay(
+    /// As [`pay`](Self::pay), after [`check_aliases`](Self::check_aliases).
+    pub(crate) fn check_and_pay(
         &self,
         id: PaymentId,
         operation: Operation,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
         let client = self.clone();
         async move {
-            client.claim_aliases(None, None, 0, &id.to_string(), &operation).await?;
+            client.check_aliases(id, &operation).await?;
             client.pay(id, operation).await
         }
+    }
+
+    /// It is [`Error::Conflict`] if a connector or a file has sent this return or notice under its UUID. They claim that
+    /// first, so this only finds what releases before 0.5.0 sent, and need add nothing to the member's feed.
+    pub(crate) async fn check_aliases(
+        &self,
+        id: PaymentId,
+        operation: &Operation,
+    ) -> Result<(), Error> {
+        let Some(subject) = Subject::of(operation).filter(|it| *it != Subject::Payment) else {
+            return Ok(());
+        };
+        let mut freshness = Freshness::Linearizable;
+        for alias in subject.ids(&id.to_string()).into_iter().skip(1) {
+            if self.is_used(alias, freshness).await? {
+                return self.unless_used(id).await;
+            }
+            freshness = Freshness::Session;
+        }
+        Ok(())
     }
 
     /// Makes sure that no other way sends the instruction with this `name`, which may then be sent under its
@@ -153,7 +173,7 @@ impl Client {
         }
         Self::check_unnamed(operation.clone())?;
         // The ledger answers a used id by its first use. If that is another way's claim, these would bar that way too.
-        if self.retained(own).await?.is_some() {
+        if self.is_used(own, Freshness::Session).await? {
             return Ok(());
         }
         let origin = timeline.map_or(number.into(), |timeline| Origin::named(number, timeline, 0));
@@ -165,30 +185,29 @@ impl Client {
                     subject.claim(own).with_id(*id),
                 )
             };
-            let mut taken = Vec::new();
-            for (id, answer) in aliases.iter().zip(join_all(aliases.iter().map(claim)).await) {
-                match answer {
-                    Err(Error::Conflict) => taken.push(*id),
-                    answer => _ = answer?,
-                }
+            let answers = join_all(aliases.iter().map(claim)).await;
+            match answers.contains(&Err(Error::Conflict)) {
+                true => Ok(true),
+                false => answers.into_iter().try_for_each(|it| it.map(drop)).map(|()| false),
             }
-            Ok(taken)
         };
-        let taken = match since {
+        let is_taken = match since {
             Some(since) => Box::pin(self.attempt_since(since, claim_all)).await?,
             None => claim_all(SinceFields::default()).await?,
         };
-        // Only the bare id can be anything but this instruction's.
-        if taken.is_empty() || self.retained(own).await?.is_some() {
-            return Ok(());
-        }
-        Err(Error::Conflict)
+        if is_taken { self.unless_used(own).await } else { Ok(()) }
     }
 
-    async fn retained(&self, id: PaymentId) -> Result<Option<Operation>, Error> {
-        match Box::pin(self.recorded(id, None, Freshness::Session)).await {
-            Err(Error::TooOld) => Ok(None),
-            found => Ok(found?.map(|it| it.operation)),
+    /// The end of an instruction that has lost an alias. If its own id is used, the ledger answers by that use.
+    async fn unless_used(&self, own: PaymentId) -> Result<(), Error> {
+        self.is_used(own, Freshness::Session).await?.then_some(()).ok_or(Error::Conflict)
+    }
+
+    /// Whether the retained history has this id. The instruction's own `since` says whether older history matters.
+    async fn is_used(&self, id: PaymentId, freshness: Freshness) -> Result<bool, Error> {
+        match Box::pin(self.recorded(id, None, freshness)).await {
+            Err(Error::TooOld) => Ok(false),
+            found => Ok(found?.is_some()),
         }
     }
 }
@@ -216,7 +235,7 @@ mod tests {
         let own = UUID.parse().unwrap();
         let subjects =
             [Subject::Payment, Subject::Return(own), Subject::Notice(NoticeKind::Recall, own)];
-        for (subject, tag) in subjects.into_iter().zip(["TAG0", "TAG1", "TAG2"]) {
+        for (subject, tag) in subjects.into_iter().zip(["22dcc2f1-f9d2", "c3538f71-a7cf", "d520030a-1e41"]) {
             let claim = subject.claim(own);
             assert_eq!(claim.transfers()[0].reference, Some(format!("alias {UUID} {tag}").into()));
             assert_eq!(Subject::claimed_for(&claim), Some(own));

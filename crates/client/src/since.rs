@@ -49,7 +49,8 @@ impl Client {
         id: PaymentId,
         operation: Operation,
     ) -> Result<Decision, Error> {
-        self.pay_named(since, &id.to_string(), operation).await
+        Box::pin(self.check_aliases(id, &operation)).await?;
+        self.submit_since(None, since, 0, Seq(0), operation.with_id(id)).await
     }
 
     /// Likewise for an operation with an id and a number. It is bound to `timeline`, if there is one, as by

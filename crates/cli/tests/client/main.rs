@@ -1,5 +1,6 @@
 //! The Rust client, and the commands that are built on it, against real processes.
 
+mod aliases;
 mod answers;
 mod commands;
 mod details;

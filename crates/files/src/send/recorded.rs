@@ -3,7 +3,7 @@
 use std::future::ready;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_client::{Error, Freshness, Recorded};
+use kestrel_client::{Error, Freshness, Recorded, Subject};
 use kestrel_types::{Operation, PaymentId, Place};
 
 use super::{Doubt, READS_MAX, Run, Status, claim};
@@ -44,6 +44,9 @@ impl Run<'_> {
             true => Status::of(&self.file.items[at].action, recorded.decision),
             false if claim::is_of_late_offer(&recorded.operation) => {
                 Status::late(recorded.decision.place)
+            }
+            false if Subject::claimed_for(&recorded.operation).is_some() => {
+                Status::Withheld(Doubt::OtherWay, None)
             }
             false => Status::Withheld(Doubt::UsedId, place_of_payment(recorded)),
         }
