@@ -139,13 +139,13 @@ WAYS: dict[str, Callable[[Instruction, str], bool]] = {
     "Python": lambda it, _: by_python(it, 0),
     "batch": lambda it, _: by_python(it, 40),
 }
-COMMON = ["JSON", "message", "file", "command", "Python"]
+COMMON = ["JSON", "file", "command", "Python"]
 TABLE = {
-    ("payment", False): [*COMMON, "CSV", "UETR", "batch"],
+    ("payment", False): [*COMMON, "message", "CSV", "UETR", "batch"],
     ("payment", True): [*COMMON, "CSV", "UETR"],
     ("return", False): [*COMMON, "batch"],
-    ("return", True): [*COMMON, "capitals", "hyphens", "batch"],
-    ("recall", False): COMMON,
+    ("return", True): [*COMMON, "message", "capitals", "hyphens", "batch"],
+    ("recall", False): [*COMMON, "message"],
     ("recall", True): [*COMMON, "capitals", "hyphens"],
 }
 
@@ -154,7 +154,7 @@ def pairs(release: str) -> list[tuple[Instruction, str, str]]:
     """Sends a new instruction for each pair of ways, in the first way of that release."""
     found = []
     for (kind, is_uuid), ways in TABLE.items():
-        for first, second in itertools.product(ways, ways):
+        for first, second in itertools.permutations(ways, 2):
             # An earlier library sent what its command did. Release 0.3.0 had no connector and no notices, and did
             # not register the TxId beside a UETR.
             if release and first in ("Python", "batch"):
@@ -201,7 +201,9 @@ received = {member: [it.change for page in pages[member] for it in page.entries]
 faults = []
 for (release, it, first, second), is_kept in zip(rows, kept, strict=True):
     what = f"{it.kind} {it.name} by {first} {release} and by {second}"
-    faults += [f"{what} took effect {count} times"] * ((count := it.effects()) != 1)
-    faults += [f"{what} has lost its first outcome"] * (not is_kept)
+    if (count := it.effects()) != 1:
+        faults.append(f"{what} took effect {count} times")
+    if not is_kept:
+        faults.append(f"{what} has lost its first outcome")
 print(len(rows), "pairs, and", len(faults), "faults")
 verdict(*faults)

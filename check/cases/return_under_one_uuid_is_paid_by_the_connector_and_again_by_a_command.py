@@ -25,4 +25,6 @@ if CONTROL:
     hub.send(back)
 else:
     office.attempt(f"return {payment} --amount 100 --reason FOCR --id {id} --since {instructed}", 2)
-verdict((returned := 1000 - office.gained(201)) != 100 and f"one return of 100 cents, under one UUID, has moved {returned}")
+verdict(
+    (returned := 1000 - office.gained(201)) != 100 and f"one return of 100 cents, under one UUID, has moved {returned}"
+)

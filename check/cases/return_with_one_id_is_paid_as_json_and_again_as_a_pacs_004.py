@@ -21,7 +21,11 @@ hub = Connector(office, 2)
 back = {"type": "return", "id": id, "instructed": now(), "payment": str(payment), "payer": 1}
 assert hub.send(back | {"amount": "1.00", "currency": "EUR", "reason": "FOCR"}) == (200, "settled")
 assert office.gained(201) == 900
-row = tag("RtrId", id) + tag("OrgnlUETR", payment) + euros("RtrdIntrBkSttlmAmt", "1.00") + tag("RtrRsnInf/Rsn/Cd", "FOCR")
+row = (
+    tag("RtrId", id) + tag("OrgnlUETR", payment) + euros("RtrdIntrBkSttlmAmt", "1.00") + tag("RtrRsnInf/Rsn/Cd", "FOCR")
+)
 code, _ = hub.send(redated(pacs_004("RETURN-1", [row])), "format=json")
 assert code in (200, 409), "the message is sound"
-verdict((returned := 1000 - office.gained(201)) != 100 and f"one return of 100 cents, under one id, has moved {returned}")
+verdict(
+    (returned := 1000 - office.gained(201)) != 100 and f"one return of 100 cents, under one id, has moved {returned}"
+)

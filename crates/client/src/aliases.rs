@@ -235,7 +235,9 @@ mod tests {
         let own = UUID.parse().unwrap();
         let subjects =
             [Subject::Payment, Subject::Return(own), Subject::Notice(NoticeKind::Recall, own)];
-        for (subject, tag) in subjects.into_iter().zip(["22dcc2f1-f9d2", "c3538f71-a7cf", "d520030a-1e41"]) {
+        for (subject, tag) in
+            subjects.into_iter().zip(["22dcc2f1-f9d2", "c3538f71-a7cf", "d520030a-1e41"])
+        {
             let claim = subject.claim(own);
             assert_eq!(claim.transfers()[0].reference, Some(format!("alias {UUID} {tag}").into()));
             assert_eq!(Subject::claimed_for(&claim), Some(own));
