@@ -118,10 +118,10 @@ fn main() -> ExitCode {
         Command::Restore(args) => backup::restore::run(&args, json),
         Command::Migrate(args) => migrate::run(&args, json),
     };
-    ended.unwrap_or_else(|error| {
+    kestrel_pkcs11::exit(ended.unwrap_or_else(|error| {
         output::show_error(json, &error);
         ExitCode::FAILURE
-    })
+    }))
 }
 
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {

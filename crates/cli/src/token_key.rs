@@ -51,7 +51,10 @@ impl TokenFile {
             .label
             .clone()
             .unwrap_or_else(|| format!("kestrel-{}-{}", identity.member, identity.key));
-        let pkcs11 = Location { module: path::absolute(module)?, token, label };
+        // A bare name is left to the loader, unless this directory has the file.
+        let is_bare = module.file_name() == Some(module.as_os_str()) && !module.exists();
+        let module = if is_bare { module.clone() } else { path::absolute(module)? };
+        let pkcs11 = Location { module, token, label };
         let pin_file = args.pin_file.as_ref().map(path::absolute).transpose()?;
         let (key, is_new) =
             TokenKey::find_or_make(pkcs11.clone(), pin(pin_file.as_deref(), &pkcs11)?)?;

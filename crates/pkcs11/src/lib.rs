@@ -2,17 +2,21 @@
 //!
 //! It connects when it first signs, and again after any failure, so a token that comes back is used again. It never
 //! tries a PIN twice that the token has refused, and never uses a PIN's last try, since that could lock the token.
+//! A program that has such a key should end by [`exit`].
+
+mod module;
+mod pin;
 
 use std::{
     fmt::Display,
-    fs,
-    mem::ManuallyDrop,
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
+    mem::{self, ManuallyDrop},
+    path::PathBuf,
+    sync::atomic::Ordering::Relaxed,
+    time::Instant,
 };
 
 use cryptoki::{
-    context::{CInitializeArgs, CInitializeFlags, Pkcs11},
+    context::Pkcs11,
     error::{Error, RvError},
     mechanism::{
         Mechanism,
@@ -20,7 +24,7 @@ use cryptoki::{
     },
     object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle},
     session::{Session, UserType},
-    slot::TokenInfo,
+    slot::{Slot, TokenInfo},
 };
 use kestrel_client::{Sign, SignError};
 use kestrel_types::{Digest, PublicKey, Signature, SignedMessage};
@@ -29,8 +33,16 @@ use secrecy::ExposeSecret;
 pub use secrecy::SecretString;
 use serde::{Deserialize, Serialize};
 
+pub use self::{module::exit, pin::Pin};
+use self::{
+    module::{Entered, HAS_KEYS, Module},
+    pin::PinFile,
+};
+
 /// The object identifier of Ed25519 (RFC 8410), in DER.
 const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+/// PKCS#11 also lets the curve be named by this string, in DER, and some tokens take only that.
+const EDWARDS25519: &[u8] = b"\x13\x0cedwards25519";
 
 type Result<T> = std::result::Result<T, SignError>;
 
@@ -46,16 +58,6 @@ pub struct Location {
     pub label: String,
 }
 
-/// Where the user's PIN comes from.
-pub enum Pin {
-    /// A file that other users cannot read. It is read at each login, so the PIN can be changed meanwhile.
-    File(PathBuf),
-    /// The user has typed it.
-    Given(SecretString),
-    /// The token needs none, or has a keypad.
-    None,
-}
-
 /// A key in a token.
 pub struct TokenKey {
     public_key: PublicKey,
@@ -67,9 +69,16 @@ struct Token {
     location: Location,
     pin: Pin,
     refused_pin: Option<SecretString>,
-    module: Option<Pkcs11>,
-    /// A session that is logged in, and the private key.
-    open: Option<(Session, ObjectHandle)>,
+    module: Option<&'static Module>,
+    open: Option<Open>,
+}
+
+/// A session that is logged in, and the private key.
+struct Open {
+    session: Session,
+    key: ObjectHandle,
+    /// The start of the module in which they are valid.
+    started: Option<Instant>,
 }
 
 impl TokenKey {
@@ -81,7 +90,8 @@ impl TokenKey {
     /// The key at `location`, and whether it is new. If there is none, the token makes one that cannot leave it.
     pub fn find_or_make(location: Location, pin: Pin) -> Result<(Self, bool)> {
         let mut token = Token::new(location, pin);
-        let session = token.log_in(true)?;
+        let (module, entered) = token.enter()?;
+        let session = token.log_in(&module.calls, true)?;
         let private = token.find(&session, ObjectClass::PRIVATE_KEY)?;
         let (public, handle) = match (token.find(&session, ObjectClass::PUBLIC_KEY)?, private) {
             (Some(public), Some(private)) => (public, private),
@@ -106,7 +116,8 @@ impl TokenKey {
         };
         let public_key =
             public_key.ok_or_else(|| lasting("the key with that label is not one of Ed25519"))?;
-        token.open = Some((session, handle));
+        token.keep(module, Open { session, key: handle, started: *entered });
+        drop(entered);
         let key = Self { public_key, token: ManuallyDrop::new(Mutex::new(token)) };
         // No batch or order begins with zeros.
         key.sign(&[0; size_of::<SignedMessage>()])?;
@@ -123,67 +134,79 @@ impl Sign for TokenKey {
         let mut token = self.token.lock();
         // A token may have closed a session that was idle.
         let was_open = token.open.is_some();
-        let signature = match token.sign(message) {
-            Err(SignError::Passing(_)) if was_open => token.sign(message),
+        match token.sign(message, self.public_key) {
+            Err(SignError::Passing(_)) if was_open => token.sign(message, self.public_key),
             signed => signed,
-        }?;
-        // A gateway would count a bad signature against the member.
-        let signature = Signature::from_slice(&signature)
-            .ok()
-            .filter(|it| self.public_key.has_signed(message, it));
-        signature.ok_or_else(|| {
-            token.close();
-            lasting(format_args!(
-                "the token's key {:?} is not the one that was registered",
-                token.location.label
-            ))
-        })
+        }
     }
 }
 
 impl Token {
     fn new(location: Location, pin: Pin) -> Self {
+        HAS_KEYS.store(true, Relaxed);
         Self { location, pin, refused_pin: None, module: None, open: None }
     }
 
-    fn sign(&mut self, message: &SignedMessage) -> Result<Vec<u8>> {
-        let signed = self.open().and_then(|(session, key)| {
-            let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-            session.sign(&mechanism, *key, message).map_err(passing)
-        });
-        signed.inspect_err(|_| self.close())
+    fn enter(&mut self) -> Result<(&'static Module, Entered)> {
+        let module = self.module.map_or_else(|| Module::load(&self.location.module), Ok)?;
+        self.module = Some(module);
+        Ok((module, module.enter()?))
     }
 
-    fn open(&mut self) -> Result<&(Session, ObjectHandle)> {
+    /// It logs in anew after any failure.
+    fn sign(&mut self, message: &SignedMessage, public_key: PublicKey) -> Result<Signature> {
+        let (module, entered) = self.enter()?;
+        let signed = self.sign_in(module, &entered, message).and_then(|signature| {
+            // A gateway would count a bad signature against the member.
+            let signature = Signature::from_slice(&signature).ok();
+            signature.filter(|it| public_key.has_signed(message, it)).ok_or_else(|| {
+                let label = &self.location.label;
+                lasting(format_args!(
+                    "the token's key {label:?} is not the one that was registered"
+                ))
+            })
+        });
+        if signed.is_err() {
+            drop(self.take_session(module));
+            drop(entered);
+            module.restart();
+        }
+        signed
+    }
+
+    fn sign_in(
+        &mut self,
+        module: &Module,
+        entered: &Entered,
+        message: &SignedMessage,
+    ) -> Result<Vec<u8>> {
+        if self.open.as_ref().is_some_and(|it| it.started != **entered) {
+            // A restart has closed it, and its handle may be another key's by now.
+            mem::forget(self.take_session(module));
+        }
         if self.open.is_none() {
-            let session = self.log_in(false)?;
+            let session = self.log_in(&module.calls, false)?;
             let key = self.find(&session, ObjectClass::PRIVATE_KEY)?;
             let lacking =
                 || passing(format_args!("the token has no Ed25519 key {:?}", self.location.label));
-            self.open = Some((session, key.ok_or_else(lacking)?));
+            self.keep(module, Open { session, key: key.ok_or_else(lacking)?, started: **entered });
         }
-        Ok(self.open.as_ref().expect("it was just opened"))
+        let Open { session, key, .. } = self.open.as_ref().expect("it was just opened");
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        session.sign(&mechanism, *key, message).map_err(passing)
     }
 
-    /// A module may look for tokens only when it is initialized.
-    fn close(&mut self) {
-        self.open = None;
-        self.module.iter().for_each(|it| _ = it.clone().finalize());
+    fn keep(&mut self, module: &Module, open: Open) {
+        module.sessions.fetch_add(1, Relaxed);
+        self.open = Some(open);
     }
 
-    fn log_in(&mut self, writes: bool) -> Result<Session> {
-        let Location { module: path, token: label, .. } = &self.location;
-        let module = match &self.module {
-            Some(module) => module,
-            None => {
-                let unusable = |why| lasting(format_args!("cannot load {}: {why}", path.display()));
-                self.module.insert(Pkcs11::new(path).map_err(unusable)?)
-            }
-        };
-        match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-            Err(error) => return Err(passing(error)),
-        }
+    fn take_session(&mut self, module: &Module) -> Option<Open> {
+        self.open.take().inspect(|_| _ = module.sessions.fetch_sub(1, Relaxed))
+    }
+
+    fn log_in(&mut self, module: &Pkcs11, writes: bool) -> Result<Session> {
+        let label = &self.location.token;
         let slots = module.get_slots_with_token().map_err(passing)?.into_iter();
         let tokens = slots.filter_map(|slot| Some((slot, module.get_token_info(slot).ok()?)));
         let mut named = tokens.filter(|(_, it)| it.label() == label);
@@ -197,40 +220,45 @@ impl Token {
             if writes { module.open_rw_session(slot) } else { module.open_ro_session(slot) };
         let session = session.map_err(passing)?;
         if info.login_required() {
-            let pin = self.pin_for(&info)?;
-            match session.login(UserType::User, pin.as_ref()) {
-                Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {}
-                Err(Error::Pkcs11(
-                    RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange,
-                    _,
-                )) => {
-                    self.refused_pin = pin;
-                    return Err(lasting(WRONG_PIN));
-                }
-                Err(error @ Error::Pkcs11(RvError::PinExpired | RvError::PinLocked, _)) => {
-                    return Err(lasting(error));
-                }
-                Err(error) => return Err(passing(error)),
-            }
+            self.present_pin(module, slot, &session)?;
         }
         Ok(session)
     }
 
-    fn pin_for(&self, token: &TokenInfo) -> Result<Option<SecretString>> {
+    fn present_pin(&mut self, module: &Pkcs11, slot: Slot, session: &Session) -> Result<()> {
+        let file = match &self.pin {
+            Pin::File(path) => Some(PinFile::open(path, &self.location.token)?),
+            _ => None,
+        };
+        // The tries that are left are read only now that no other process of the file can use one.
+        let pin = self.pin_for(&module.get_token_info(slot).map_err(passing)?, file.as_ref())?;
+        match session.login(UserType::User, pin.as_ref()) {
+            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
+            Err(Error::Pkcs11(
+                RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange,
+                _,
+            )) => {
+                self.refused_pin = pin;
+                file.iter().for_each(PinFile::note_refusal);
+                Err(lasting(WRONG_PIN))
+            }
+            Err(error @ Error::Pkcs11(RvError::PinExpired | RvError::PinLocked, _)) => {
+                Err(lasting(error))
+            }
+            Err(error) => Err(passing(error)),
+        }
+    }
+
+    fn pin_for(&self, token: &TokenInfo, file: Option<&PinFile>) -> Result<Option<SecretString>> {
         if token.user_pin_final_try() || token.user_pin_locked() {
             return Err(lasting(
                 "the token's PIN is locked, or has one try left: log in with the vendor's tool",
             ));
         }
-        let pin = match &self.pin {
-            Pin::File(path) => {
-                read_pin(path).map_err(|why| lasting(format_args!("{}: {why}", path.display())))?
-            }
-            Pin::Given(pin) => pin.clone(),
-            Pin::None if token.protected_authentication_path() => return Ok(None),
-            Pin::None => {
-                return Err(lasting("the token needs a PIN: name its file in KESTREL_PIN_FILE"));
-            }
+        let pin = match (file, &self.pin) {
+            (Some(PinFile { pin, .. }), _) | (None, Pin::Given(pin)) => pin.clone(),
+            _ if token.protected_authentication_path() => return Ok(None),
+            _ => return Err(lasting("the token needs a PIN: name its file in KESTREL_PIN_FILE")),
         };
         match &self.refused_pin {
             Some(refused) if refused.expose_secret() == pin.expose_secret() => {
@@ -242,12 +270,14 @@ impl Token {
 
     fn find(&self, session: &Session, class: ObjectClass) -> Result<Option<ObjectHandle>> {
         let label = &self.location.label;
-        let wanted = [
-            Attribute::Class(class),
-            Attribute::KeyType(KeyType::EC_EDWARDS),
-            Attribute::Label(label.clone().into()),
-        ];
-        match session.find_objects(&wanted).map_err(passing)?[..] {
+        // Some tokens find nothing if the search names this type.
+        let wanted = [Attribute::Class(class), Attribute::Label(label.clone().into())];
+        let mut keys = Vec::new();
+        for key in session.find_objects(&wanted).map_err(passing)? {
+            let kind = session.get_attributes(key, &[AttributeType::KeyType]).map_err(passing)?;
+            keys.extend((kind == [Attribute::KeyType(KeyType::EC_EDWARDS)]).then_some(key));
+        }
+        match keys[..] {
             [] => Ok(None),
             [only] => Ok(Some(only)),
             _ => Err(lasting(format_args!("several of the token's keys are called {label:?}"))),
@@ -263,8 +293,6 @@ fn make(
     label: &str,
 ) -> std::result::Result<(ObjectHandle, ObjectHandle), Error> {
     use Attribute::{EcParams, Extractable, Label, Private, Sensitive, Token, Verify};
-    let public =
-        [Token(true), Label(label.into()), Private(false), Verify(true), EcParams(ED25519.into())];
     let private = [
         Token(true),
         Label(label.into()),
@@ -273,19 +301,24 @@ fn make(
         Extractable(false),
         Attribute::Sign(true),
     ];
-    session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)
-}
-
-fn read_pin(path: &Path) -> std::result::Result<SecretString, Box<dyn std::error::Error>> {
-    if fs::metadata(path)?.permissions().mode() & 0o007 != 0 {
-        return Err(
-            "every user of this machine can read the PIN: run `chmod o=` on its file".into()
-        );
-    }
-    let text = SecretString::from(fs::read_to_string(path)?);
-    match text.expose_secret().trim_end_matches(['\r', '\n']) {
-        "" => Err("it holds no PIN".into()),
-        pin => Ok(pin.into()),
+    let generate = |curve: &[u8]| {
+        let public = [
+            Token(true),
+            Label(label.into()),
+            Private(false),
+            Verify(true),
+            EcParams(curve.into()),
+        ];
+        session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)
+    };
+    match generate(&ED25519) {
+        Err(Error::Pkcs11(
+            RvError::CurveNotSupported
+            | RvError::DomainParamsInvalid
+            | RvError::AttributeValueInvalid,
+            _,
+        )) => generate(EDWARDS25519),
+        made => made,
     }
 }
 
