@@ -6,14 +6,22 @@ use kestrel_types::{Operation, Place};
 use super::{
     Doubt, Run,
     claim::{self, Version},
-    rivals::{Contest, Rows, doubt_of_alias},
+    rivals::{Contest, Rows},
     submit::Answer,
 };
 use crate::{Item, ids::IdSource};
 
 /// A row may be sent unless it has lost a claim. If its id could also be another payment's, it has the place from which
 /// on that id is its own.
-pub(super) type Binding = Result<Option<Place>, Doubt>;
+pub(super) type Binding = Result<Option<Place>, Bar>;
+
+/// Why a row is not sent.
+#[derive(Clone, Copy)]
+pub(super) enum Bar {
+    Doubt(Doubt),
+    /// An alias may have been used before the retained history.
+    TooOld,
+}
 
 impl Run<'_> {
     /// The place of this claim, unless the ledger has another under its id.
@@ -53,7 +61,7 @@ impl Run<'_> {
         let (mut answers, mut contest) = (answers.into_iter(), Contest::default());
         let bind = |(at, item): (usize, &Item)| {
             if ceded.contains(&at) {
-                return Ok(Err(doubt_of_alias(item, item.id)));
+                return Ok(Err(Bar::Doubt(Doubt::OtherWay)));
             }
             let own = needs_claim(item).then(|| answers.next()).flatten();
             for (alias, answer) in item.origin.aliases.claimed.iter().zip(answers.by_ref()) {
@@ -61,9 +69,11 @@ impl Run<'_> {
             }
             let claimed = match (own, &item.origin.source) {
                 (Some(Err(Error::Conflict)), IdSource::Transaction) => {
-                    return Ok(Err(Doubt::UsedTransactionId));
+                    return Ok(Err(Bar::Doubt(Doubt::UsedTransactionId)));
                 }
-                (Some(Err(Error::Conflict)), _) => return Ok(Err(Doubt::OtherCustomer)),
+                (Some(Err(Error::Conflict)), _) => {
+                    return Ok(Err(Bar::Doubt(Doubt::OtherCustomer)));
+                }
                 (answer, _) => answer.transpose()?.map(|decision| decision.place),
             };
             // Release 0.3.0 sent an id that is made from the name with only the name's claim.
@@ -73,8 +83,8 @@ impl Run<'_> {
         };
         let rows = self.file.items.iter().enumerate();
         let mut bindings: Vec<_> = rows.map(bind).collect::<Result<_, Error>>()?;
-        for (at, alias) in Box::pin(self.lost_rows(contest)).await? {
-            bindings[at] = Err(doubt_of_alias(&self.file.items[at], alias));
+        for (at, bar) in Box::pin(self.lost_rows(contest)).await? {
+            bindings[at] = Err(bar);
         }
         Ok(bindings)
     }

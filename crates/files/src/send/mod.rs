@@ -26,7 +26,11 @@ use kestrel_types::{AccountId, Currency, Height, Operation, ReadToken, RulesVers
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use self::{admit::Admission, bind::Binding, recorded::place_of_payment};
+use self::{
+    admit::Admission,
+    bind::{Bar, Binding},
+    recorded::place_of_payment,
+};
 pub use self::{
     carry::Shortfall,
     claim::LATE_CLIENT,
@@ -270,8 +274,10 @@ impl Run<'_> {
     async fn withhold(&self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
         let lost = Vec::from_iter((0..bindings.len()).filter(|at| bindings[*at].is_err()));
         let places = self.places_of(&lost).await?;
-        let status = |(at, binding): (usize, &Binding)| {
-            Status::Withheld(binding.err().unwrap_or(Doubt::UsedId), places.get(&at).copied())
+        let status = |(at, binding): (usize, &Binding)| match binding {
+            Ok(_) => Status::Withheld(Doubt::UsedId, None),
+            Err(Bar::Doubt(doubt)) => Status::Withheld(*doubt, places.get(&at).copied()),
+            Err(Bar::TooOld) => Status::Unknown(Error::TooOld),
         };
         Ok(bindings.iter().enumerate().map(status).collect())
     }

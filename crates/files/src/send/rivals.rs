@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use kestrel_client::{Error, Recorded, Subject};
 use kestrel_types::{PaymentId, Place};
 
-use super::{Doubt, Run, claim, recorded::place_of_payment, submit::Answer};
+use super::{Doubt, Run, bind::Bar, claim, recorded::place_of_payment, submit::Answer};
 use crate::Item;
 
 /// Positions in the file.
@@ -48,18 +48,15 @@ impl Run<'_> {
         Ok(found.into_keys().collect())
     }
 
-    /// The rows that must not be sent, each with the alias that it has lost. A row that is recorded itself keeps its
+    /// The rows that must not be sent. A row that is recorded itself keeps its
     /// outcome, whatever has become of its aliases.
-    pub(super) async fn lost_rows(
-        &self,
-        contest: Contest,
-    ) -> Result<HashMap<usize, PaymentId>, Error> {
+    pub(super) async fn lost_rows(&self, contest: Contest) -> Result<HashMap<usize, Bar>, Error> {
         let (items, Contest { taken, too_old }) = (&self.file.items, contest);
         let is_rival =
             |at: usize, it: &Recorded| items[at].origin.aliases.subject.is_rival(&it.operation);
         let found = self.find_aliases(&taken, true).await?;
         let lost = taken.iter().filter(|(at, id)| found.get(id).is_none_or(|it| is_rival(*at, it)));
-        let mut lost: HashMap<_, _> = lost.copied().collect();
+        let mut lost = Vec::from_iter(lost.copied());
 
         let sought =
             items.iter().enumerate().filter_map(|(at, it)| Some((at, it.origin.aliases.sought?)));
@@ -76,11 +73,13 @@ impl Run<'_> {
             );
         }
 
-        let doubtful = Rows::from_iter(lost.keys().chain(&too_old).copied());
-        let own = self.find_many(self.ids_of(doubtful.into_iter()), true).await?;
-        if too_old.iter().any(|at| !own.contains_key(at) && !lost.contains_key(at)) {
-            return Err(Error::TooOld);
-        }
+        let bar = |(at, alias): Alias| match items[at].id_without_uetr() == Some(alias) {
+            true => (at, Bar::Doubt(Doubt::UsedTransactionId)),
+            false => (at, Bar::Doubt(Doubt::OtherWay)),
+        };
+        let too_old = too_old.into_iter().map(|at| (at, Bar::TooOld));
+        let mut lost = HashMap::from_iter(too_old.chain(lost.into_iter().map(bar)));
+        let own = self.find_many(self.ids_of(lost.keys().copied()), true).await?;
         let is_recorded = |at: usize, it: &Recorded| {
             self.is_same(at, &it.operation) || claim::is_of_late_offer(&it.operation)
         };
@@ -116,13 +115,5 @@ impl Run<'_> {
         let ids = Vec::from_iter(aliases.iter().map(|(_, id)| *id).filter(|id| seen.insert(*id)));
         let found = self.find_many(ids.iter().copied().enumerate().collect(), is_exact).await?;
         Ok(found.into_iter().map(|(nth, recorded)| (ids[nth], recorded)).collect())
-    }
-}
-
-/// Why a row is not sent once another has this id of its.
-pub(super) fn doubt_of_alias(item: &Item, id: PaymentId) -> Doubt {
-    match item.id_without_uetr() == Some(id) {
-        true => Doubt::UsedTransactionId,
-        false => Doubt::OtherWay,
     }
 }
