@@ -1,9 +1,11 @@
 # Verdict: holds (tokens)
-"""A member pays by the command line, 150 times, with a key that its SoftHSM token lacks for the moment. Each gives up at its deadline.
+"""A member pays by the command line, 150 times, with a key that its SoftHSM token lacks for the moment. Each gives up
+at its deadline.
 
-docs/signing.md promises that requests then wait until their deadline, and docs/integrating.md the exit code 5 for a payment
-that is not yet known. The command exits while its signing thread is in the module, whose destructors then run under it.
-With `--sound` the token has the key, and about one command in 750 crashes after it has paid. The control's key is in a file.
+docs/signing.md promises that requests then wait until their deadline, and docs/integrating.md the exit code 5 for a
+payment that is not yet known. The command exits while its signing thread is in the module, whose destructors then run
+under it. With `--sound` the token has the key, and about one command in 750 crashes after it has paid. The control's
+key is in a file.
 """
 
 import sys

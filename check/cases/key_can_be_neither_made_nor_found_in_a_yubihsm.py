@@ -1,9 +1,11 @@
 # Verdict: holds (tokens)
-"""A member makes a key in a token that behaves as YubiHSM 2's module does, and pays with one that the token has already.
+"""A member makes a key in a token that behaves as YubiHSM 2's module does, and pays with one that the token has
+already.
 
-That module (yubihsm-shell 2.8.0) makes Ed25519 keys and signs with them. But `parse_edparams` takes the curve only by its
-name, and `C_FindObjectsInit` answers a search for the type CKK_EC_EDWARDS with nothing. A wrapper of SoftHSM does just that.
-docs/signing.md promises that a key can stay in a PKCS#11 token that has Ed25519. The control behaves as SoftHSM does.
+That module (yubihsm-shell 2.8.0) makes Ed25519 keys and signs with them. But `parse_edparams` takes the curve only by
+its name, and `C_FindObjectsInit` answers a search for the type CKK_EC_EDWARDS with nothing. A wrapper of SoftHSM does
+just that. docs/signing.md promises that a key can stay in a PKCS#11 token that has Ed25519. The control behaves as
+SoftHSM does.
 """
 
 import os

@@ -2,10 +2,10 @@
 """A bank makes a key in SoftHSM with the manual's command, which names the module as `libsofthsm2.so`. The module's
 folder is on the loader's path. It then tries a PIN file that a Windows editor has saved, with a byte order mark.
 
-Promised (docs/signing.md): `kestrel key new 17 --id 2 --out hsm.key --module libsofthsm2.so --token bank --pin-file ...`.
-The connector's token file may have such a mark.
-What happens: the module is sought only in the working directory. The mark is sent to the token as part of the PIN,
-which uses up one of its tries. With --control the module has its whole path, and the file has no mark.
+Promised (docs/signing.md): `kestrel key new 17 --id 2 --out hsm.key --module libsofthsm2.so --token bank --pin-file
+...`. The connector's token file may have such a mark. What happens: the module is sought only in the working
+directory. The mark is sent to the token as part of the PIN, which uses up one of its tries. With --control the module
+has its whole path, and the file has no mark.
 """
 
 import os

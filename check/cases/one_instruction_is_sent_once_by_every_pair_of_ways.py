@@ -185,7 +185,7 @@ def connect(release: str) -> None:
         hubs[release, member] = Connector(office, member, program_of(release) if release else KESTREL)
 
 
-office = Office("0.4.0", replicas=1, init=["--no-total"]).open()
+office = Office("0.4.0", replicas=1).open()
 hubs, pool = dict[tuple[str, int], Connector](), ThreadPoolExecutor(6)
 banks = {it: Client(Profile.load(office.dir / "cluster.toml"), office.key(it).read_text(), 60) for it in (1, 2)}
 connect("0.4.0")
