@@ -49,7 +49,7 @@ class Cluster:
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
         init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
         founder = os.environ["KESTREL_0_2"] if RULES == "2" else KESTREL  # This release founds none under rules 2.
-        knows_totals = founder in (THIS_BUILD, os.environ.get("KESTREL_0_4"))
+        knows_totals = str(founder) in (str(THIS_BUILD), os.environ.get("KESTREL_0_4"))
         init += ["--no-total"] if knows_totals and "--total" not in init else []
         init += [] if signed else ["--bearer-only"]
         init += ["--rules", RULES] if RULES and RULES not in ("2", TRIAL_RULES) else []
