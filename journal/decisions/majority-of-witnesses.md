@@ -34,6 +34,14 @@ Any reading that shows lost time stops all counting, until such a majority contr
 
 `crates/replica/src/memory/doubt/tests.rs` runs the real rule against every sequence of peers that are down, sound, restored alike or rebooted, for three, five and seven voters.
 
+## What a test of the fix found
+
+- **One restored machine was acquitted by three sound peers that had been stopped for a night,** and lost a payment. Their readings allowed for 21 s of drift, so they could tell nothing, but they counted against the accuser. Release 0.4.0 counted so too.
+  A witness now counts against an accuser only if its wall clock does not show lost time either. Treating every long absence as a reboot would also do, but would widen the stall to peers that never rebooted.
+  `peers_that_cannot_tell_outvote_one_that_can.py`.
+- **A machine that booted with a wrong wall clock kept a wrong boot date,** so correcting that clock no longer ended the stall. One witness used to replace it. While no witness agrees with its own clock, it now saves a date on which two witnesses agree.
+  `corrected_wall_clock_does_not_end_the_stall.py`.
+
 ## What it costs
 
 - With three replicas down, one rebooted peer and one wrong wall clock now stall the rest. Before, all three peers had to have rebooted. Three restored machines and a rebooted one with a right clock look just the same, so no safe rule avoids this.
@@ -43,5 +51,5 @@ Any reading that shows lost time stops all counting, until such a majority contr
 
 ## What is left
 
-Three restored machines, and a fourth that was paused with its clocks for at least as long, outvote the peers that accuse them. Four sound machines beside peers whose clocks have jumped ahead hear just the same.
+Three restored machines, and a fourth that was paused with its clocks for at least as long, outvote the peers that accuse them, as long as none of their wall clocks has been corrected. Four sound machines beside peers whose clocks have jumped ahead hear just the same.
 A peer that has kept running still exposes them by a forgotten heartbeat or vote.

@@ -32,6 +32,7 @@ A majority of compared disks does not excuse the rest, since one of them may hav
 
 A disk that was copied to `replica-N/data`, as the guide says, was read only if settings beside it named that directory. With `--lost` its payments were then given up.
 Every such directory is now read: `restore_overlooks_a_disk_that_was_copied_as_the_guide_says.py`.
+An observer of 0.4.0 does not say where its log ends, which passed for an empty log. It must now be upgraded or given up: `recover_overlooks_the_log_of_an_observer_on_0_4.py`.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A start takes a closed volume's heads for its files. The repair then checked onl
 
 ## Fix
 
-Each file of such a volume is compared with its head when the process first uses it. One that does not fit is salvaged only if it has the listed last block and none above, or holds only lower blocks of that block's timeline.
+Each file of such a volume is compared with its head when the process first uses it. One that does not fit is salvaged only if it has no block that contradicts the listed last one, and at least one of that block's timeline.
 Otherwise the replica stops, and its next start checks the whole volume.
 
 Checking every file at the start would undo the volumes. Stopping for every damaged last block would turn ordinary decay into an outage.
@@ -23,4 +23,4 @@ Checking every file at the start would undo the volumes. Stopping for every dama
 
 ## Cost
 
-Two opens and three small reads, once for each old segment that a process uses. If a segment spans a recovery and its last block is damaged, the replica stops once, and repairs it at the next start.
+Two opens and three small reads, once for each old segment that a process uses. If damage takes all of a segment's blocks from after a recovery, and leaves earlier ones, the replica stops once, and repairs it at the next start.

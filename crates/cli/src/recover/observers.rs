@@ -16,13 +16,16 @@ pub(super) struct Observed(ReplicaMap<Option<Holding>>);
 #[derive(Clone, Copy)]
 struct Holding {
     final_height: Height,
-    /// The last block of its log. An observer logs only blocks that the voters have made final.
-    logged: BlockId,
+    /// The last block of its log. An observer logs only blocks that the voters have made final. Release 0.4.0 does
+    /// not say.
+    logged: Option<BlockId>,
 }
 
 impl From<pb::PingResponse> for Holding {
     fn from(it: pb::PingResponse) -> Self {
-        let logged = BlockId { term: Term(it.logged_term()), height: Height(it.logged_height()) };
+        let logged = it.logged_term.zip(it.logged_height);
+        let logged =
+            logged.map(|(term, height)| BlockId { term: Term(term), height: Height(height) });
         Self { final_height: Height(it.final_height), logged }
     }
 }
@@ -81,7 +84,11 @@ impl Observed {
                  --from DIR` there, with a copy of replica {id}'s data directory. Then start both, and \
                  run this again. To give them up instead, add --without-observer {id}."
             ),
-            Some(Holding { logged, .. }) if !is_kept(logged) => format!(
+            Some(Holding { logged: None, .. }) => format!(
+                "\n\nObserver {id} runs a release that does not say where its log ends, so it may hold MORE THAN \
+                 THESE DISKS. Upgrade it, or add --without-observer {id}."
+            ),
+            Some(Holding { logged: Some(logged), .. }) if !is_kept(logged) => format!(
                 "\n\nReplica {id}, which does not vote, has logged blocks up to height {}: that is MORE THAN THESE \
                  DISKS are sure of. Members may have been told that their payments have settled. It has no certificate \
                  for those blocks, so only a voter's disk, a backup or the archive can bring them back. To give them up \

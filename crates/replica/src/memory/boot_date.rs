@@ -23,6 +23,16 @@ impl BootDate {
         self.ms.abs_diff(later.ms) <= LOST_TIME_MAX.as_millis() as u64 + drift_ms
     }
 
+    /// Whether a later sighting shows lost time.
+    pub(super) fn is_overtaken_by(self, later: Self) -> bool {
+        later.ms > self.ms && !self.admits(later)
+    }
+
+    /// Whether two sightings of about the same moment agree.
+    pub(super) fn is_near(self, other: Self) -> bool {
+        self.admits(Self { at_ms: self.at_ms, ..other })
+    }
+
     /// By how much the dates that the two admit can differ.
     pub(super) fn error_ms(self, other: Self) -> u64 {
         self.ms.abs_diff(other.ms).saturating_add(self.at_ms.abs_diff(other.at_ms) / DRIFT_DIVISOR)

@@ -99,7 +99,7 @@ pub(super) struct Doubt {
     pub(super) relies_on_memory: bool,
     peers: [Peer; REPLICA_IDS],
     accusation: Option<Accusation>,
-    /// A boot date with which a witness's wall clock has agreed, and when. A majority has yet to bear it out.
+    /// A boot date on which two wall clocks have agreed, and when. A majority has yet to bear it out.
     next_date: Option<(Duration, BootDate)>,
     /// When a fresh replica met its first witness, for as long as it takes all that it meets for witnesses.
     first_met_at: Option<Duration>,
@@ -118,6 +118,8 @@ struct Peer {
     answered: Option<Duration>,
     /// The latest that it has repeated while it bore out this machine's clock.
     borne_out: Option<Duration>,
+    /// This machine's boot date by its wall clock, as a witness.
+    boot_date: Option<BootDate>,
     /// Whether it is trusted and not in doubt.
     is_sound: bool,
     /// Its reading, until that is borne out.
@@ -228,18 +230,24 @@ impl Doubt {
         }
         let boot_date = heartbeat.map(|(_, wall)| BootDate::of(wall, reading.raw_ms));
         let own_boot_date = BootDate::of(clock.wall, own.raw_ms);
-        let is_dated = (self.witnesses.boot_date(own.raw_ms).zip(boot_date))
-            .is_some_and(|(saved, it)| saved.admits(it) && saved.admits(own_boot_date));
+        let dates = self.witnesses.boot_date(own.raw_ms).zip(boot_date);
+        let is_dated =
+            dates.is_some_and(|(saved, it)| saved.admits(it) && saved.admits(own_boot_date));
+        // An old reading allows for much drift, so it contradicts an accuser only if that peer's wall clock does too.
+        let may_acquit =
+            heartbeat.is_some() && dates.is_none_or(|(saved, it)| !saved.is_overtaken_by(it));
         let is_witness = self.knows(from);
         match &mut self.accusation {
             Some(it) if answered < Some(it.since) || it.accusers.contains(from) => {}
-            Some(it) => it.agreeing.set(from, it.agreeing.contains(from) || is_witness || is_dated),
+            Some(it) => it
+                .agreeing
+                .set(from, it.agreeing.contains(from) || is_witness && may_acquit || is_dated),
             None if is_witness => {
                 if self.relies_on_memory && self.is_fresh() {
                     self.first_met_at = Some(clock.monotonic);
                 }
-                if boot_date.is_some_and(|it| own_boot_date.admits(it)) {
-                    self.next_date.get_or_insert((clock.monotonic, own_boot_date));
+                if let Some(date) = boot_date {
+                    self.note_boot_date(from, (date, own_boot_date), clock.monotonic);
                 }
                 self.witnesses.credits[from.index()] = Credit::Witness(reading.series);
                 self.on_borne_out(from, answered);
@@ -255,6 +263,26 @@ impl Doubt {
                 }
             }
         }
+    }
+
+    /// Proposes this machine's own boot date if any witness agrees with it, and otherwise one on which two agree.
+    fn note_boot_date(
+        &mut self,
+        from: ReplicaId,
+        (theirs, own): (BootDate, BootDate),
+        now: Duration,
+    ) {
+        self.peers[from.index()].boot_date = Some(theirs);
+        let agreeing = |date: BootDate| {
+            let in_touch = self.voters.iter().filter(|id| self.is_in_touch(*id, now));
+            in_touch
+                .filter_map(|id| self.peers[id.index()].boot_date)
+                .filter(|it| date.is_near(*it))
+                .count()
+        };
+        let date =
+            if agreeing(own) > 0 { Some(own) } else { (agreeing(theirs) > 1).then_some(theirs) };
+        self.next_date = self.next_date.or(date.map(|it| (now, it)));
     }
 
     /// Believes all that it saw before the latest heartbeat that a majority has borne out.

@@ -17,6 +17,8 @@ enum Kind {
     Twin,
     /// It has first read the clock just now.
     Rebooted,
+    /// Its reading is so old that it shows no loss, and its wall clock is right.
+    Sleeper,
 }
 
 struct Machine {
@@ -164,6 +166,32 @@ fn a_majority_of_witnesses_bears_out_a_peer_whatever_the_wall_clocks_say() {
             (machine.ever_counted(&peers, 0, 4), of_kind(&peers, Kind::Witness));
         let rebooted = if witnesses.len() >= 3 { of_kind(&peers, Kind::Rebooted).len() } else { 0 };
         assert_eq!(counted.len(), witnesses.len() + rebooted, "{peers:?}");
+    }
+}
+
+/// A peer that was away for hours has a reading that shows no loss, just as one that has rebooted.
+#[test]
+fn witnesses_whose_wall_clocks_show_the_loss_do_not_outvote_an_accuser() {
+    let mut peers = vec![(ReplicaId(1), Kind::Witness)];
+    peers.extend((2..7).map(|id| (ReplicaId(id), Kind::Sleeper)));
+    for is_corrected in [false, true] {
+        assert!(Machine::restored(7, is_corrected).ever_counted(&peers, 0, 100).is_empty());
+    }
+    let mut beside_a_jump = Machine { lost_ms: 5000, ..Machine::sound(7) };
+    assert!(beside_a_jump.ever_counted(&peers, 0, 4).len() >= 3);
+}
+
+#[test]
+fn a_machine_that_booted_with_a_wrong_wall_clock_counts_a_rebooted_peer_once_that_is_corrected() {
+    let witnesses = Vec::from_iter((1..7).map(|id| (ReplicaId(id), Kind::Witness)));
+    for (own_wall_ms, peers_wall_ms) in [(0, 3000), (6000, 3000)] {
+        let mut machine = Machine { own_wall_ms, peers_wall_ms, ..Machine::sound(7) };
+        machine.doubt.witnesses.set_boot_date(BootDate { ms: own_wall_ms as i64, at_ms: SAVED_MS });
+        machine.ever_counted(&witnesses, 0, 10);
+        let left = [witnesses[0], witnesses[1], (ReplicaId(3), Kind::Rebooted)];
+        assert_eq!(machine.ever_counted(&left, 0, 100).len(), 2);
+        machine.own_wall_ms = peers_wall_ms;
+        assert_eq!(machine.ever_counted(&left, 0, 4).len(), 3);
     }
 }
 

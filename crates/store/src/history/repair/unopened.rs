@@ -5,6 +5,8 @@
 
 use std::io;
 
+use kestrel_types::Header;
+
 use super::lineage::sound_head;
 use crate::{
     Disk,
@@ -77,19 +79,15 @@ impl<D: Disk> History<D> {
     }
 }
 
-/// The last block vouches for its file. Without it, all must be of its timeline, in which final blocks form one chain.
+/// The last block vouches for its file. So does any lower one of its timeline, whose final blocks form one chain.
 fn holds_only_listed(scan: &Scan<'_>, listed: &Summary) -> bool {
     let headers = Vec::from_iter(scan.blocks().flatten().map(|(block, _)| block.header));
-    let has_last =
-        headers.iter().any(|it| it.height == listed.last && it.hash() == listed.last_hash);
     let origin = listed.last_origin;
-    headers.iter().all(|it| match has_last {
-        true => it.height <= listed.last,
-        false => {
-            it.height < listed.last
-                && origin.is_of(it.cluster)
-                && it.term.timeline() == origin.term.timeline()
-                && it.term <= origin.term
-        }
-    })
+    let is_within = |it: &Header| it.height < listed.last || it.hash() == listed.last_hash;
+    let is_of_timeline = |it: &Header| {
+        origin.is_of(it.cluster)
+            && it.term.timeline() == origin.term.timeline()
+            && it.term <= origin.term
+    };
+    headers.iter().all(is_within) && (headers.is_empty() || headers.iter().any(is_of_timeline))
 }
