@@ -26,9 +26,7 @@ MONDAY = date(2020, 1, 6)
 
 
 @pytest.mark.parametrize("flags", [[], ["--signed"]])
-def test_a_day_is_closed_once_and_not_settled_without_a_model(
-    tmp_path: Path, flags: list[str]
-) -> None:
+def test_a_day_is_closed_once_and_needs_a_model(tmp_path: Path, flags: list[str]) -> None:
     with (
         dev(tmp_path, 1, *flags) as cluster,
         cluster.client(0) as operator,

@@ -8,7 +8,7 @@
 | `days_follow_each_other_through_rollbacks_and_restores` | Its 20 seeds run under rules 4, and 60 under rules 5, each with the old thresholds. | Rules 5 refuse more of the random commands: 20 seeds gave 71 days and 47 settlements, and it demands 100 of each. |
 | `snapshot_crosses_an_epoch.py` | The currency is net, and the two settlements are approved orders. | One unit too many must still be refused, and the exact sum recorded. |
 | `program_closes_tomorrow_by_a_slip.py` | The currency is net, and the creditor is settled too. | Otherwise neither the record nor the next close is possible. |
-| `test_a_day_is_closed_and_settled_once`, now `test_a_day_is_closed_once_and_not_settled_without_a_model` | It demands the old record's refusal. Its checks of a repeat, a receipt and the unchanged trial balance have moved to the test of a net settlement. | As above. |
+| `test_a_day_is_closed_and_settled_once`, now `test_a_day_is_closed_once_and_needs_a_model` | It demands the old record's refusal. Its checks of a repeat, a receipt and the unchanged trial balance have moved to the test of a net settlement. | As above. |
 | The outside check | Under rules 5 it makes its currency net, and its model has the net rules. | Every settlement would have been refused. It now also judges net settlements, which it never sent. |
 | The story of the golden files | It adds a late choice of net, records of zero, a wrong date and a repeat. | Random records no longer reach those refusals. |
 | `an_idle_leader_cuts_a_block_when_a_hold_is_due_and_once_a_minute` | The case that waits 100 ms is of a hold due in 1 µs, and no longer of an overdue one. | Waiting for an overdue one [was the bug](../../bugs/rules/expiries-wait-behind-another-member.md). A new test has that case. |
