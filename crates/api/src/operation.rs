@@ -275,7 +275,7 @@ fn identify(
     match (id, created_s.unwrap_or(0)) {
         (None, 0) => Ok(operation),
         (None, _) => Err(Invalid("`created_s` needs a `payment_id`")),
-        (Some(_), _) if !operation.takes_id() => {
+        (Some(_), _) if !operation.may_have_id() => {
             Err(Invalid("this operation takes no `payment_id`"))
         }
         (Some(id), created_s) => {

@@ -131,15 +131,16 @@ impl Logbook {
         }
         let operation = Client::check_unnamed(operation)?;
         let mut file = self.book.file.lock();
+        let has_id = operation.takes_id() || file.commands_have_ids && operation.may_have_id();
         let seq = match file.seqs.get(name) {
             Some(seq) => *seq,
             None if self.is_retired => return Err(LogbookError::UnknownName),
             None if !(1..=NAME_BYTES_MAX).contains(&name.len()) || name.contains('\n') => {
                 return Err(LogbookError::InvalidName);
             }
-            None => file.add_name(name, operation.takes_id())?,
+            None => file.add_name(name, has_id)?,
         };
-        let id = file.payment_id(seq).filter(|_| operation.takes_id());
+        let id = file.payment_id(seq).filter(|_| has_id);
         Ok(Named {
             seq,
             operation: id.into_iter().fold(operation, Operation::with_id),

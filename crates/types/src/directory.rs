@@ -117,6 +117,6 @@ impl Operation {
 
     /// Whether it is a command that changes a [`DirectoryEntry`].
     pub fn changes_the_directory(&self) -> bool {
-        matches!(self, Self::Admin(it) if matches!(**it, Admin::SetBic { .. } | Admin::SetPresence { .. }))
+        matches!(self.inner(), Self::Admin(it) if matches!(**it, Admin::SetBic { .. } | Admin::SetPresence { .. }))
     }
 }

@@ -280,6 +280,26 @@ impl Admin {
         }
     }
 
+    /// Whether an equal command can take effect again later, so that only an id tells the two apart.
+    ///
+    /// An issue has always taken an id. A confirmation of the date takes none, since a signed id needs a sound date.
+    pub fn can_recur(&self) -> bool {
+        matches!(
+            self,
+            Self::SetFrozen { .. }
+                | Self::SetBlocked { .. }
+                | Self::SetOverdraft { .. }
+                | Self::SetDebitCap { .. }
+                | Self::SetLimits { .. }
+                | Self::SetOfferLimit { .. }
+                | Self::SetPolicy { .. }
+                | Self::SetSettlementModel { .. }
+                | Self::SetBic { .. }
+                | Self::SetPresence { .. }
+                | Self::ReleaseHolds { .. }
+        )
+    }
+
     /// The rules that introduced this command.
     #[inline]
     pub fn since(&self) -> RulesVersion {
@@ -327,6 +347,9 @@ impl Operation {
             }
             Self::Return(_) => RulesVersion::V2,
             Self::Detailed(_) | Self::Notify(_) => RulesVersion::V4,
+            Self::Identified(it) if matches!(&it.operation, Self::Admin(admin) if admin.can_recur()) => {
+                RulesVersion::V5
+            }
             Self::Identified(it) => it.operation.since().max(RulesVersion::V2),
             Self::InCurrency(it) => it.operation.since().max(RulesVersion::V2),
         }

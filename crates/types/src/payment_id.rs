@@ -113,7 +113,7 @@ pub struct Identified {
     /// attempt is recorded only near its date, so no gateway can have it recorded twice.
     #[serde(with = "postcard::fixint::le")]
     pub created_s: u32,
-    /// One that [takes an id](Operation::takes_id). Any other is malformed.
+    /// One that [may have an id](Operation::may_have_id). Any other is malformed.
     #[serde(deserialize_with = "decode_inner")]
     pub operation: Operation,
 }
@@ -204,7 +204,12 @@ impl Operation {
         }
     }
 
-    /// Whether it may be given a payment id.
+    /// Whether it [takes an id](Self::takes_id), or is a command that may have one from rules 5 on.
+    pub fn may_have_id(&self) -> bool {
+        self.takes_id() || matches!(self, Self::Admin(admin) if admin.can_recur())
+    }
+
+    /// Whether it may be given a payment id under any rules that have those.
     pub fn takes_id(&self) -> bool {
         match self {
             Self::Admin(admin) => admin.issue().is_some(),
@@ -261,7 +266,7 @@ pub(crate) const IN_CURRENCY_VARIANT: u32 = 12;
 pub(crate) const DETAILED_VARIANT: u32 = 13;
 
 fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
-    decode_wrapped(from, &[IDENTIFIED_VARIANT], Operation::takes_id)
+    decode_wrapped(from, &[IDENTIFIED_VARIANT], Operation::may_have_id)
 }
 
 pub(crate) fn decode_in_currency<'de, D: Deserializer<'de>>(
@@ -352,5 +357,13 @@ mod tests {
         for bytes in [nested, codec::encode(&closing.with_id(id))] {
             assert_eq!(codec::decode::<Operation>(&bytes), Err(codec::Malformed));
         }
+    }
+
+    #[test]
+    fn a_command_that_can_recur_has_an_id_only_under_rules_5() {
+        let freeze = Admin::SetFrozen { account: AccountId(1), frozen: true };
+        let named = Operation::Admin(freeze.into()).with_id(UETR.parse().unwrap());
+        assert_eq!(named.since(), crate::RulesVersion::V5);
+        assert_eq!(codec::decode(&codec::encode(&named)), Ok(named));
     }
 }

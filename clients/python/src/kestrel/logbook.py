@@ -40,6 +40,13 @@ from .v1.operation_pb2 import Request
 from .validity import flaw_in
 
 OPERATOR = 0
+# An equal one can take effect again later, so only an id tells the two apart. It needs rules 5.
+RECURRING_COMMANDS = {
+    *("set_frozen", "set_blocked", "set_overdraft", "set_debit_cap", "set_limits"),
+    *("set_offer_limit", "set_policy", "set_settlement_model", "set_bic", "set_presence"),
+    "release_holds",
+}
+COMMAND_ID_RULES = 5
 BATCH_REQUESTS_MAX = 1024
 # A round is one check, and then batches that are sent together. Rounds grow only while they are
 # brief, since a longer one saves little and lets its `since` go stale.
@@ -216,6 +223,7 @@ class Logbook:
             used[:joined], reply.truncated = page.used, page.truncated
         reply.ClearField("used")
         reply.used.extend(used)
+        self._commands_have_ids = reply.rules >= COMMAND_ID_RULES
         return reply
 
     def _is_current(self, reply: GetClientResponse) -> bool:
@@ -291,11 +299,11 @@ class Logbook:
         with self._lock:
             file = self._file
             file.require_open()
-            new = [(_kind_of(request), name) for name, request in named if name not in file.seqs]
-            file.add_names(new)
-            for name, request in named:
+            kinds = [(_kind_of(it, self._commands_have_ids), name) for name, it in named]
+            file.add_names([it for it in kinds if it[1] not in file.seqs])
+            for (name, request), (kind, _) in zip(named, kinds, strict=True):
                 request.seq = file.seqs[name]
-                if (id := file.ids[request.seq]) and _kind_of(request) == WITH_ID:
+                if (id := file.ids[request.seq]) and kind == WITH_ID:
                     request.payment_id = id
         return [request for _, request in named]
 
@@ -447,7 +455,7 @@ def _is_lost_old_payment(request: Request, checked: GetClientResponse) -> bool:
 
     It has no id, so nothing would keep a copy of the file from paying it too.
     """
-    is_old = not request.payment_id and _kind_of(request) == WITH_ID
+    is_old = not request.payment_id and _kind_of(request, commands_have_ids=False) == WITH_ID
     return is_old and checked.timeline != 0 and not _is_used(request.seq, checked)
 
 
@@ -458,10 +466,12 @@ def _flaw_of(operation: Operation) -> str | None:
         return str(error)
 
 
-def _kind_of(request: Request) -> bytes:
+def _kind_of(request: Request, commands_have_ids: bool) -> bytes:
     match request.WhichOneof("operation"):
         case "accept" | "reject":
             raise ValueError("an answer to an offer is safe to repeat, and needs no logbook")
+        case "admin" if request.admin.WhichOneof("command") in RECURRING_COMMANDS:
+            return WITH_ID if commands_have_ids else WITHOUT_ID
         case "admin" if not request.admin.HasField("issue"):
             return WITHOUT_ID
     return WITH_ID

@@ -3,7 +3,7 @@
 //! ```text
 //! kestrel logbook v5 member 1 client 7
 //! 3fa81c02 > invoice-17                    has number 1, and is sent with a payment id
-//! 91b7d4e0 - freeze-205                    has number 2, and its operation takes no id
+//! 91b7d4e0 - freeze-205                    has number 2, and is sent with no id
 //! 5be0a1f3 ! 1 90 0 insufficient_funds     number 1 was refused, at place 90:0
 //! 6d02b9e7 @ 805306368                     the names that follow are first sent in this timeline
 //! c41e77a0 @ 805306368 2                   number 2 was reported as recovered, and may be sent in this one
@@ -60,6 +60,8 @@ pub(super) struct LogbookFile {
     pub(super) judged_timeline: u64,
     /// Whether the last check failed to show that it may take new names.
     pub(super) is_in_doubt: bool,
+    /// Whether the last check found rules under which a command that can recur takes an id.
+    pub(super) commands_have_ids: bool,
     /// How many names it held at the opening. Only the file says what became of those before then.
     names_at_opening: u64,
     /// The timeline in which the names from each of these numbers on were first sent.

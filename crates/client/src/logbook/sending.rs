@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_api::pb::{GetClientResponse, SeqRange};
-use kestrel_types::{MemberId, Operation, Outcome, ReadToken, Seq, TimelineId};
+use kestrel_types::{MemberId, Operation, Outcome, ReadToken, RulesVersion, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -180,6 +180,7 @@ impl Book {
         self.file.lock().sync()?;
         loop {
             let reply = self.client.all_used(self.number).await?;
+            self.file.lock().commands_have_ids = RulesVersion(reply.rules()) >= RulesVersion::V5;
             if !self.still_owns_old_payments(&reply).await? {
                 return Ok(None);
             }

@@ -167,7 +167,8 @@ impl Service {
         let look = move |view: View<'_>| {
             let member = view.caller.subject(request.member)?;
             let client = ClientId { member, number: request.client };
-            let found = pb::GetClientResponse { height: view.height().0, ..Default::default() };
+            let (height, rules) = (view.height().0, Some(view.state.header().next_rules.0));
+            let found = pb::GetClientResponse { height, rules, ..Default::default() };
             if view.state.is_retired(client) {
                 if request.even_if_retired() {
                     return Ok(pb::GetClientResponse { retired: Some(true), ..found });

@@ -106,6 +106,8 @@ fn the_table_of_the_trial_rules_is_full_at_1024_rows() {
 /// Compares the ledger with the model on 40 seeds, and counts those in which the table forgets an id.
 fn seeds_that_forget(rules: RulesVersion) -> u32 {
     let (mut seen, mut forgetful) = (hashbrown::HashSet::new(), 0);
+    let takes_id =
+        if rules >= RulesVersion::V5 { Operation::may_have_id } else { Operation::takes_id };
     for seed in 0..40 {
         let (mut traffic, mut ledger, mut model) = start_under(rules, seed, SMALL, 1);
         let (mut random, mut now, mut dated) = (StdRng::seed_from_u64(seed), 100, BTreeSet::new());
@@ -116,7 +118,7 @@ fn seeds_that_forget(rules: RulesVersion) -> u32 {
             for Batch { requests, annex, .. } in &mut batches {
                 annex.absent_through = Height(height.0.saturating_sub(random.random_range(1..6)));
                 annex.repeats = [random.random_range(0..30)].into();
-                for request in requests.iter_mut().filter(|it| it.operation.takes_id()).skip(1) {
+                for request in requests.iter_mut().filter(|it| takes_id(&it.operation)).skip(1) {
                     let created_s =
                         (now - 50 + random.random_range(0..70)) * random.random_range(0..2);
                     request.operation = identified(

@@ -155,7 +155,7 @@ impl FeedNews {
         if header.height != self.newest.next() {
             self.miss_through(header.height);
         }
-        let may_revoke = |operation: &Operation| matches!(operation, Operation::Admin(admin) if admin.account().is_none());
+        let may_revoke = |operation: &Operation| matches!(operation.inner(), Operation::Admin(admin) if admin.account().is_none());
         if body.requests().any(|(_, it)| may_revoke(&it.operation)) {
             self.keys_changed_at = header.height;
         }
