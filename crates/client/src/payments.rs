@@ -1,11 +1,16 @@
 //! Paying under a payment id, and finding such payments again.
 
+use std::time::Duration;
+
 use kestrel_api::pb;
-use kestrel_types::{Height, MemberId, Operation, PaymentId, ReadToken, Seq, TimelineId};
+use kestrel_types::{Height, MemberId, Operation, PaymentId, ReadToken, Seq, TimelineId, Verifier};
 
 use crate::{
     Client, Decision, Error, FeedEntry, FeedEvent, FeedNotice, Freshness, Recorded, Since,
-    call::ledger, feed, protocol::Origin, since::SinceFields,
+    call::{Round, ledger},
+    feed,
+    protocol::Origin,
+    since::SinceFields,
 };
 
 /// Which payments to find.
@@ -33,6 +38,12 @@ impl PaymentSearch {
     #[must_use]
     pub fn with_notices(self) -> Self {
         Self(pb::FindPaymentsRequest { with_notices: Some(true), ..self.0 })
+    }
+
+    /// Undoes [`with_notices`](Self::with_notices).
+    #[must_use]
+    pub fn without_notices(self) -> Self {
+        Self(pb::FindPaymentsRequest { with_notices: None, ..self.0 })
     }
 
     /// Only those above this checked token or height. One that a recovery may have lost counts as the last height
@@ -140,8 +151,13 @@ impl Client {
         search: PaymentSearch,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        let search = search.sent_by(self.identity().member).with_notices();
-        let found = self.find_payments(&search, freshness).await?;
+        let member = self.identity().member;
+        let search = search.sent_by(member).with_notices();
+        // A request comes before the notices and the returns that are about it, of which there may be any number.
+        let found = match member {
+            MemberId::OPERATOR => self.find_payments(&search, freshness).await?,
+            _ => self.find_page(&search, freshness).await?.0,
+        };
         let uses = found.entries.into_iter().filter_map(|FeedEntry { sent, place, .. }| {
             let sent = sent.filter(|sent| sent.request.operation.payment_id() == Some(id))?;
             Some(Recorded {
@@ -163,30 +179,64 @@ impl Client {
         search: &PaymentSearch,
         freshness: Freshness,
     ) -> Result<FoundPayments, Error> {
-        let (mut found, mut cursor) = (FoundPayments::default(), search.0.cursor);
-        loop {
-            let request = |token| pb::FindPaymentsRequest { token, cursor, ..search.0.clone() };
-            let (read, page) = self
-                .read(freshness, request, |to, it| async { ledger(to).find_payments(it).await })
-                .await?;
-            for entry in page.entries {
-                found.entries.push(feed::entry(entry)?);
-            }
-            for event in page.events {
-                found.events.push(feed::event(event)?);
-            }
-            for notice in page.notices {
-                found.notices.push(notice.try_into()?);
-            }
-            let last = found.entries.last().map(|it| it.place);
-            let last = last.max(found.events.last().map(|it| it.place));
-            let last = last.max(found.notices.last().map(|it| it.place));
-            self.finish_read(read, last.map_or(0, |place| place.height.0).max(page.height));
-            found.truncated_before = found.truncated_before.or(page.truncated_before.map(Height));
-            cursor = page.next;
-            if cursor.is_none() {
-                return Ok(found);
-            }
+        let (mut found, mut rest) = self.find_page(search, freshness).await?;
+        while let Some(search) = rest {
+            let page;
+            (page, rest) = self.find_page(&search, freshness).await?;
+            found.entries.extend(page.entries);
+            found.events.extend(page.events);
+            found.notices.extend(page.notices);
         }
+        Ok(found)
+    }
+
+    /// The first page of what [`find_payments`](Self::find_payments) gives, and the search for any more.
+    pub async fn find_page(
+        &self,
+        search: &PaymentSearch,
+        freshness: Freshness,
+    ) -> Result<(FoundPayments, Option<PaymentSearch>), Error> {
+        let request = |token| pb::FindPaymentsRequest { token, ..search.0.clone() };
+        let (read, page) = self
+            .read(freshness, request, |to, it| async { ledger(to).find_payments(it).await })
+            .await?;
+        let (height, cursor) = (page.height, page.next);
+        let found = FoundPayments::from_wire(page)?;
+        let last = found.entries.last().map(|it| it.place);
+        let last = last.max(found.events.last().map(|it| it.place));
+        let last = last.max(found.notices.last().map(|it| it.place));
+        self.finish_read(read, last.map_or(0, |place| place.height.0).max(height));
+        let rest = |_| PaymentSearch(pb::FindPaymentsRequest { cursor, ..search.0.clone() });
+        Ok((found, cursor.map(rest)))
+    }
+
+    /// That first page, final at least through a block. `None` means that a block is lost, as for
+    /// [`sent_under`](Self::sent_under).
+    pub async fn find_page_unless_lost(
+        &self,
+        search: &PaymentSearch,
+        through: Height,
+    ) -> Result<Option<FoundPayments>, Error> {
+        let request = pb::FindPaymentsRequest { token: Some(through.0), ..search.0.clone() };
+        let (mut round, grace) =
+            (Round::default(), self.0.grace.begin::<pb::FindPaymentsRequest>());
+        let find = |to, it| async { ledger(to).find_payments(it).await };
+        let page = self.call_in(&mut round, Duration::ZERO, &grace, request, find).await;
+        let voters = self.0.directory.known().keys.voters();
+        match page {
+            Err(Error::Unknown(_)) if round.refusals.show_a_loss(voters) => Ok(None),
+            page => FoundPayments::from_wire(page?).map(Some),
+        }
+    }
+}
+
+impl FoundPayments {
+    fn from_wire(page: pb::FindPaymentsResponse) -> Result<Self, Error> {
+        Ok(Self {
+            entries: page.entries.into_iter().map(feed::entry).collect::<Result<_, _>>()?,
+            events: page.events.into_iter().map(feed::event).collect::<Result<_, _>>()?,
+            notices: page.notices.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
+            truncated_before: page.truncated_before.map(Height),
+        })
     }
 }

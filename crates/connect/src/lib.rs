@@ -10,6 +10,7 @@ mod banks;
 mod listen;
 mod metrics;
 mod query;
+mod readers;
 mod reply;
 mod route;
 mod send;
@@ -29,7 +30,7 @@ use kestrel_files::{Directory, Express};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore};
 
-use crate::{banks::Banks, metrics::Metrics};
+use crate::{banks::Banks, metrics::Metrics, readers::Readers};
 
 /// The shortest token that is accepted.
 pub const TOKEN_BYTES_MIN: usize = 16;
@@ -64,7 +65,7 @@ struct Connector {
     token: blake3::Hash,
     /// One permit for each byte of the messages that may be under way.
     room: Arc<Semaphore>,
-    readers: Arc<Semaphore>,
+    readers: Readers,
     /// They write the readers' long pages.
     writers: rayon::ThreadPool,
     statements: Arc<Semaphore>,
@@ -91,23 +92,29 @@ pub async fn serve(
         deadline,
         token: blake3::hash(token.as_bytes()),
         room: Arc::new(Semaphore::new(send::ROOM_BYTES as usize)),
-        readers: Arc::new(Semaphore::new(stream::READERS_MAX)),
+        readers: Readers::new(),
         writers: writers.build().map_err(io::Error::other)?,
         statements: Arc::new(Semaphore::new(1)),
         runtime: Handle::current(),
         contact: Mutex::new((None, "the ledger has not answered yet".into())),
         metrics: Metrics::new(),
     });
+    let serve = async {
+        tokio::select! {
+            failed = listen::accept(listener, &connector, workers, connections_max) => return failed,
+            () = stop => {}
+        }
+        // This also turns new messages away.
+        _ = tokio::time::timeout(DRAIN_MAX, connector.room.acquire_many(send::ROOM_BYTES)).await;
+        connector.room.close();
+        Ok(())
+    };
+    // The messages that are under way need these two until they are answered.
+    let watch = connector.express.watch(|error| tracing::warn!("cannot follow the feed: {error}"));
     tokio::select! {
-        failed = listen::accept(listener, &connector, workers, connections_max) => return failed,
-        () = connector.keep_in_touch() => {}
-        () = connector.express.watch(|error| tracing::warn!("cannot follow the feed: {error}")) => {}
-        () = stop => {}
+        served = serve => served,
+        _ = futures_util::future::join(connector.keep_in_touch(), watch) => Ok(()),
     }
-    // This also turns new messages away.
-    _ = tokio::time::timeout(DRAIN_MAX, connector.room.acquire_many(send::ROOM_BYTES)).await;
-    connector.room.close();
-    Ok(())
 }
 
 impl Connector {

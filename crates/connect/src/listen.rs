@@ -20,14 +20,15 @@ use tokio::{
     time::sleep,
 };
 
-use crate::Connector;
+use crate::{
+    Connector,
+    readers::{Ends, STALL_MAX},
+};
 
 /// A connection is closed unless it has shown the token by then, so a stranger cannot hold its place.
 const STRANGER_MAX: Duration = Duration::from_secs(10);
 /// Longer than the pools of common clients keep an idle connection, so that they are the ones to close it.
 const IDLE_MAX: Duration = Duration::from_mins(30);
-/// A reader that takes nothing for this long is dropped, and resumes at its cursor.
-const STALL_MAX: Duration = Duration::from_secs(60);
 /// The most that a connection buffers each way. It bounds a request's head too.
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// A hub that has just restarted opens all its connections at once.
@@ -96,12 +97,15 @@ fn start_worker(connector: Arc<Connector>) -> io::Result<mpsc::UnboundedSender<A
 async fn serve(stream: TcpStream, connector: &Arc<Connector>) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_MAX))?;
+    let ends = Ends { own: stream.local_addr()?, peer: stream.peer_addr()? };
     let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
     let is_known = Cell::new(false);
     let answer = |request| {
         let has_token = connector.has_token(&request);
         is_known.set(is_known.get() || has_token);
-        Box::pin(async move { Ok::<_, Infallible>(connector.answer(request, has_token).await) })
+        Box::pin(
+            async move { Ok::<_, Infallible>(connector.answer(request, ends, has_token).await) },
+        )
     };
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(BUFFER_BYTES_MAX);

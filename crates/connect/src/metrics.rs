@@ -13,7 +13,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Connector, stream::READERS_MAX};
+use crate::Connector;
 
 pub(crate) struct Metrics {
     registry: Registry,
@@ -62,7 +62,7 @@ impl Metrics {
     }
 
     pub(crate) fn encode(&self, connector: &Connector) -> String {
-        self.readers.set((READERS_MAX - connector.readers.available_permits()) as i64);
+        self.readers.set(connector.readers.count() as i64);
         self.ready.set(connector.trouble().is_none().into());
         let mut encoded = String::new();
         text::encode(&mut encoded, &self.registry).expect("it writes to memory");

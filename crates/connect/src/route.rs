@@ -11,6 +11,7 @@ use hyper::{
 
 use crate::{
     Connector,
+    readers::Ends,
     reply::{Problem, Reply, TEXT, reply},
 };
 
@@ -33,9 +34,10 @@ impl Connector {
     pub(crate) async fn answer(
         self: &Arc<Self>,
         mut request: Request<Incoming>,
+        ends: Ends,
         has_token: bool,
     ) -> Reply {
-        let reply = self.route(&mut request, has_token).await.unwrap_or_else(Reply::from);
+        let reply = self.route(&mut request, ends, has_token).await.unwrap_or_else(Reply::from);
         self.metrics.count_response(reply.status());
         // Most clients read no answer before they have sent all, and would see only a reset.
         if !request.body().is_end_stream() && !request.headers().contains_key(header::EXPECT) {
@@ -49,15 +51,18 @@ impl Connector {
     async fn route(
         self: &Arc<Self>,
         request: &mut Request<Incoming>,
+        ends: Ends,
         has_token: bool,
     ) -> Result<Reply, Problem> {
         match (request.method(), request.uri().path()) {
-            (&Method::GET, "/healthz") => Ok(reply(StatusCode::OK, TEXT, "running\n")),
-            (&Method::GET, "/readyz") => match self.trouble() {
+            (&Method::GET | &Method::HEAD, "/healthz") => {
+                Ok(reply(StatusCode::OK, TEXT, "running\n"))
+            }
+            (&Method::GET | &Method::HEAD, "/readyz") => match self.trouble() {
                 Some(why) => Err(Problem::unavailable(why)),
                 None => Ok(reply(StatusCode::OK, TEXT, "ready\n")),
             },
-            (&Method::GET, "/metrics") => {
+            (&Method::GET | &Method::HEAD, "/metrics") => {
                 Ok(reply(StatusCode::OK, METRICS, self.metrics.encode(self)))
             }
             _ if !has_token => {
@@ -65,7 +70,7 @@ impl Connector {
                 Err(Problem(StatusCode::UNAUTHORIZED, why.into()))
             }
             (&Method::POST, "/v1/messages") => self.send(request).await,
-            (&Method::GET, "/v1/messages") => Box::pin(self.stream(request)).await,
+            (&Method::GET, "/v1/messages") => Box::pin(self.stream(request, ends)).await,
             (&Method::GET, "/v1/statement") => Box::pin(self.statement(request.uri())).await,
             _ => {
                 let why = "there are POST /v1/messages, GET /v1/messages and GET /v1/statement";

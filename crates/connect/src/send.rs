@@ -105,19 +105,17 @@ impl Connector {
             Input::Message(mut file) => {
                 file.is_late = options.is_late;
                 file.due.take_if(|_| options.is_early);
-                let Sent { statuses, shortfall, .. } =
-                    self.express.send(&file).await.map_err(unsent)?;
+                let sent = self.express.send(&file).await.map_err(unsent)?;
+                let Sent { statuses, shortfall, .. } = &sent;
                 let mut reply = match options.format {
-                    Some(Format::Json) => self.report(
-                        &statuses,
-                        JSON,
-                        json_line(&json_statuses(&file, &statuses).into()),
-                    ),
+                    Some(Format::Json) => {
+                        self.report(statuses, JSON, json_line(&json_statuses(&file, &sent).into()))
+                    }
                     _ => {
                         let mut report = Vec::with_capacity(1024);
-                        write::pacs_002(&mut report, &file, &statuses, Timestamp::now())
+                        write::pacs_002(&mut report, &file, &sent, Timestamp::now())
                             .map_err(Problem::unavailable)?;
-                        self.report(&statuses, XML, report)
+                        self.report(statuses, XML, report)
                     }
                 };
                 if let Some(warning) =
@@ -131,9 +129,8 @@ impl Connector {
                 "the parameters are for ISO 20022 messages: JSON says all itself",
             )),
             Input::Instruction(file) => {
-                let Sent { statuses, .. } =
-                    self.express.send(&file).await.map_err(|it| unsent(without_line(it)))?;
-                Ok(self.report(&statuses, JSON, json_line(&json_statuses(&file, &statuses)[0])))
+                let sent = self.express.send(&file).await.map_err(|it| unsent(without_line(it)))?;
+                Ok(self.report(&sent.statuses, JSON, json_line(&json_statuses(&file, &sent)[0])))
             }
             Input::Instructions(files) => Box::pin(self.carry_out_all(&files)).await,
         }
@@ -152,6 +149,7 @@ impl Connector {
             files.iter().zip(join_all(files.iter().map(|it| self.express.send(it))).await)
         {
             let id = file.items[0].id;
+            let payer = sent.as_ref().ok().and_then(|it| *it.payers.first()?);
             let status = match sent.map_err(without_line) {
                 Ok(mut sent) => sent.statuses.remove(0),
                 Err(SendError::Client(error)) => Status::Unknown(error),
@@ -162,7 +160,7 @@ impl Connector {
                     continue;
                 }
             };
-            lines.push(write::json_status(id, &status));
+            lines.push(write::json_status(id, payer, &status));
             statuses.push(status);
         }
         let mut reply = self.report(&statuses, JSON, json_line(&lines.into()));
@@ -218,12 +216,10 @@ fn urgency(status: &Status) -> (StatusCode, u8) {
     }
 }
 
-fn json_statuses(file: &PaymentFile, statuses: &[Status]) -> Vec<Value> {
-    file.items
-        .iter()
-        .zip(statuses)
-        .map(|(item, status)| write::json_status(item.id, status))
-        .collect()
+fn json_statuses(file: &PaymentFile, sent: &Sent) -> Vec<Value> {
+    let payer = |at| sent.payers.get(at).copied().flatten();
+    let rows = file.items.iter().zip(&sent.statuses).enumerate();
+    rows.map(|(at, (item, status))| write::json_status(item.id, payer(at), status)).collect()
 }
 
 fn json_line(value: &Value) -> Vec<u8> {

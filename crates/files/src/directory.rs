@@ -1,7 +1,7 @@
 //! Which member has a BIC, and which account an IBAN.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     hash::Hash,
     sync::{Arc, OnceLock},
 };
@@ -20,6 +20,8 @@ use crate::{
 const COLUMNS: Columns =
     Columns { required: &["member", "account"], optional: &["iban", "bic", "name"] };
 const ID_ADVICE: &str = "write a whole number with all of its digits";
+/// The scheme under which an agent's `Othr/Id` is a member's id in this ledger.
+pub(crate) const MEMBER_SCHEME: &str = "KestrelMember";
 
 /// The names by which files know members and accounts. The empty one knows none.
 #[derive(Clone, Debug, Default)]
@@ -30,8 +32,12 @@ pub struct Directory {
     members: HashMap<String, MemberId>,
     /// For a BIC, the account that stands for all its customers who have none in the ledger.
     settlement: HashMap<String, AccountId>,
+    /// Those accounts.
+    pools: HashSet<AccountId>,
     /// The BICs that the ledger lists, each with its member and any settlement account.
     ledger: HashMap<String, (MemberId, Option<AccountId>)>,
+    /// Those settlement accounts, each with its member.
+    ledger_accounts: HashMap<AccountId, MemberId>,
     /// The reverse of `accounts`, which every file that is read shares.
     all_ibans: OnceLock<Arc<HashMap<AccountId, Vec<String>>>>,
 }
@@ -111,7 +117,9 @@ impl Directory {
         let listed = |it: &DirectoryEntry| {
             Some((checked_bic(&it.bic?.to_string()).ok()?, (it.member, it.account)))
         };
-        Self { ledger: members.iter().filter_map(listed).collect(), ..self }
+        let ledger: HashMap<_, _> = members.iter().filter_map(listed).collect();
+        let accounts = ledger.values().filter_map(|&(member, account)| Some((account?, member)));
+        Self { ledger_accounts: accounts.collect(), ledger, ..self }
     }
 
     /// Whether a file may name a BIC, so that the ledger's are worth fetching.
@@ -141,6 +149,7 @@ impl Directory {
             }
             (None, Some(bic)) => {
                 self.ibans.insert(account, None);
+                self.pools.insert(account);
                 assign(&mut self.settlement, &bic, account, "settlement account")
             }
             (None, None) => Ok(()),
@@ -190,6 +199,16 @@ impl Directory {
 
     pub(crate) fn owner(&self, account: AccountId) -> Option<MemberId> {
         self.owners.get(&account).copied()
+    }
+
+    /// The member that has an account, by the directory's own rows or by the ledger's BICs.
+    pub(crate) fn holder(&self, account: AccountId) -> Option<MemberId> {
+        self.ledger_accounts.get(&account).copied().or(self.owner(account))
+    }
+
+    /// Whether an account stands for its bank's unlisted customers, by either source.
+    pub(crate) fn is_settlement(&self, account: AccountId) -> bool {
+        self.pools.contains(&account) || self.ledger_accounts.contains_key(&account)
     }
 
     /// Finds a party's account.

@@ -9,7 +9,9 @@ mod details;
 mod directory;
 mod file;
 mod ids;
-mod offers;
+mod known;
+mod labels;
+mod lookup;
 mod read;
 mod send;
 mod text;
@@ -17,6 +19,6 @@ pub mod write;
 
 pub use directory::Directory;
 pub use file::{Action, Due, FileError, Item, Names, Original, PaymentFile, Terms};
-pub use offers::KnownOffers;
+pub use known::KnownPayments;
 pub use read::{Input, earliest_time};
 pub use send::{Doubt, Express, LATE_CLIENT, SendError, Sent, Shortfall, Status, send};

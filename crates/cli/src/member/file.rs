@@ -265,6 +265,7 @@ async fn send(
     let sent = session.wait("the file's answers", sending).await.unwrap_or_else(|stopped| {
         Ok(Sent {
             statuses: vec![Status::Unknown(stopped); file.items.len()],
+            payers: Vec::new(),
             repeats: 0,
             shortfall: None,
         })
@@ -277,7 +278,7 @@ async fn send(
     }
     // The exit code speaks of the payments, whatever becomes of the output.
     let (summary, text) = describe_sent(&file, &sent);
-    let reported = report.map_or(Ok(()), |report| report.finish(&file, &sent.statuses));
+    let reported = report.map_or(Ok(()), |report| report.finish(&file, &sent));
     if let Err(error) = session.show(&summary, &text).and(reported) {
         note(format_args!("cannot write the result ({error:#}), so run the command again: {text}"));
     }
@@ -309,12 +310,12 @@ impl Report {
         Ok(Self { draft: draft.with_context(|| format!("cannot write {}", path.display()))?, path })
     }
 
-    fn finish(self, file: &PaymentFile, statuses: &[Status]) -> Result<()> {
+    fn finish(self, file: &PaymentFile, sent: &Sent) -> Result<()> {
         let out = BufWriter::with_capacity(1 << 16, self.draft.as_file());
         if self.path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")) {
-            write::csv_report(out, file, statuses)?;
+            write::csv_report(out, file, &sent.statuses)?;
         } else {
-            write::pacs_002(out, file, statuses, Timestamp::now())?;
+            write::pacs_002(out, file, sent, Timestamp::now())?;
         }
         self.draft.persist(self.path)?;
         Ok(())
@@ -342,7 +343,7 @@ fn describe_file(file: &PaymentFile) -> (Value, String) {
 
 fn describe_sent(
     file: &PaymentFile,
-    Sent { statuses, repeats, shortfall }: &Sent,
+    Sent { statuses, repeats, shortfall, .. }: &Sent,
 ) -> (Value, String) {
     let ((mut json, heading), mut by_status) = (describe_file(file), BTreeMap::<_, Vec<_>>::new());
     let (mut lines, all) = (vec![heading], file.items.iter().zip(statuses));

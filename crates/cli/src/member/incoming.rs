@@ -8,7 +8,10 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use kestrel_client::{Cursor, FeedPage, Freshness, PaymentSearch};
-use kestrel_files::{Directory, write::Incoming};
+use kestrel_files::{
+    Directory,
+    write::{Inbox, Incoming},
+};
 use kestrel_types::{MemberId, PaymentId};
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -58,11 +61,12 @@ async fn write_one(
     let search = payer.into_iter().fold(PaymentSearch::by_id(id), PaymentSearch::sent_by);
     let find = async {
         let found = session.client.find_payments(&search, Freshness::Linearizable).await?;
-        Incoming::among(&session.client, found.entries, found.events).await
+        let mut inbox = Inbox::new(session.client.clone(), Default::default());
+        inbox.incoming(&found.entries, &found.events).await
     };
     let mut found = session.wait("the payment", find).await?;
-    // The search also gives the payment's returns.
-    found.retain(|it| it.id == Some(id));
+    // The search also gives the payment's returns, which other members made.
+    found.retain(|it| it.id == Some(id) && payer.is_none_or(|payer| it.payer == Some(payer)));
     match &found[..] {
         [] => bail!("this member has been offered or paid nothing under the id {id}"),
         [payment] => payment.write(BufWriter::new(io::stdout()), directory)?,
@@ -95,9 +99,10 @@ async fn write_feed(
     if follows {
         resume(feed.cursor())?;
     }
+    let mut inbox = Inbox::new(client.clone(), Default::default());
     while follows || feed.cursor() < now {
         let FeedPage { entries, events, .. } = session.wait("the feed", feed.next_page()).await?;
-        let all = session.wait("the currencies", Incoming::among(client, entries, events)).await?;
+        let all = session.wait("the payments", inbox.incoming(&entries, &events)).await?;
         for payment in &all {
             let mut message = Vec::new();
             match payment.write(&mut message, directory) {

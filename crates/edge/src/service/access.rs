@@ -33,7 +33,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long an observer waits for a token's block before it doubts the token.
 const OBSERVER_LAG_MAX: Duration = Duration::from_millis(200);
 
-const UNREACHED: Invalid = Invalid("no replica has reached that height");
+pub(super) const UNREACHED: Invalid = Invalid("no replica has reached that height");
 
 /// The key that a call presents. It has not been checked.
 pub(crate) fn bearer(headers: &HeaderMap) -> Result<MemberKey, Problem> {

@@ -7,13 +7,17 @@
 
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_store::history::Unavailable;
-use kestrel_types::{Header, Height, MemberKey, Place, RulesVersion, TIMELINE_TAG_BITS, Term};
+use kestrel_types::{
+    BlockId, ClusterId, Header, Height, MemberKey, Place, RulesVersion, TIMELINE_TAG_BITS, Term,
+};
 
 use super::{History, Service};
 
 const INDEX_BITS: u32 = kestrel_api::Cursor::POSITION_BITS;
 // A reader that rounded an index to a JavaScript number would keep the tag, and skip entries.
 const _: () = assert!(INDEX_BITS + TIMELINE_TAG_BITS <= f64::MANTISSA_DIGITS);
+/// How far below the end of what was kept a block with an old certificate is sought.
+const UNCERTIFIED_BLOCKS_MAX: usize = 256;
 
 /// The place that a cursor names, in whichever timeline.
 pub(super) fn place_of(cursor: pb::Cursor) -> Place {
@@ -45,16 +49,11 @@ impl Service {
         if last_read == Height(0) {
             return Ok(own);
         }
-        let branch =
-            status.timeline.branch_points.iter().find(|it| it.term.timeline_tag(cluster) == tag);
+        let mut branches = status.timeline.branch_points.iter().copied();
+        let branch = branches.find(|it| it.term.timeline_tag(cluster) == tag);
         if let Some(branch) = branch.filter(|branch| last_read <= branch.height) {
-            // The kept log may end in a deposed leader's blocks, in place of others that were final.
-            // Only a certificate from before the recovery shows that the reader saw the same block.
-            // A restored block is older than all of this cluster's timelines, whatever its term.
-            let read = move |history: &History| history.finality(last_read);
-            let finality = self.look_up(key, last_read, read).await?;
-            let certified_in = finality.certificate.claim.block.term.timeline();
-            if certified_in <= branch.term.timeline() || finality.header.cluster != cluster {
+            let read = move |history: &History| is_in_branch(history, branch, cluster, last_read);
+            if self.look_up(key, last_read, read).await? {
                 return Ok(own);
             }
         } else if cluster.is_restored() {
@@ -72,13 +71,57 @@ impl Service {
                 return Ok(own);
             }
         }
+        let kept = self.last_kept(key, tag, branch, last_read).await?;
+        let index = own.timeline_tag(cluster) << INDEX_BITS;
+        let advice = match kept.map(Height::next) {
+            Some(next) => format!(
+                "Take back what you booked from the block {next} on, and resume at the cursor {next}:{index}"
+            ),
+            None => format!(
+                "Take back what you booked above the height that the operator announced, and resume at the block \
+                 after that one, by giving that block's height with the index {index}"
+            ),
+        };
         let detail = format!(
-            "the cursor is not from the present timeline, and a recovery or a restore may have \
-             replaced what lies before it. Read again from the height that the operator announced, \
-             or from any later block of the present timeline, by giving that height with the index {}",
-            own.timeline_tag(cluster) << INDEX_BITS
+            "the cursor is not from the present timeline, and a recovery or a restore may have replaced what lies \
+             before it. {advice}"
         );
         Err(Problem::new(ProblemCode::Invalid, detail))
+    }
+
+    /// The last block up to `last_read` that the timeline with this tag is known to share with this one. It can lie
+    /// below the height that the operator announced, since the kept log may end in blocks with no certificate.
+    async fn last_kept(
+        &self,
+        key: &MemberKey,
+        tag: u64,
+        branch: Option<BlockId>,
+        last_read: Height,
+    ) -> Result<Option<Height>, Problem> {
+        let (cluster, files) = (self.gateway.cluster(), self.gateway.snapshot_files().clone());
+        if branch.is_none() && !cluster.is_restored() {
+            return Ok(None);
+        }
+        let find = move |history: &History| {
+            let genesis = branch.is_none().then(|| files.genesis_header()).transpose()?;
+            let end = branch.map(|it| it.height).or(genesis.map(|it| it.height));
+            let heights = (1..=end.unwrap_or_default().min(last_read).0).rev().map(Height);
+            for height in heights.take(UNCERTIFIED_BLOCKS_MAX) {
+                let is_kept = match (branch, &genesis) {
+                    (Some(branch), _) => is_in_branch(history, branch, cluster, height),
+                    (_, Some(genesis)) => is_in_backup(history, genesis, tag, height),
+                    (None, None) => break,
+                };
+                match is_kept {
+                    Ok(true) => return Ok(Some(height)),
+                    Ok(false) => {}
+                    Err(Unavailable::Expired { .. }) => break,
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(None)
+        };
+        self.look_up(key, branch.map_or(Height(0), |it| it.height), find).await
     }
 
     /// Fails unless the blocks below `height` are known to be those of the first timeline, and so of every other.
@@ -99,6 +142,22 @@ impl Service {
             checked => checked.map(drop),
         }
     }
+}
+
+/// Whether the timeline that was left at `branch` had the same block at `height` as this one.
+///
+/// The kept log may end in a deposed leader's blocks, in place of others that were final. Only a certificate from
+/// before the recovery shows that the reader saw the same block. A restored block is older than all of this
+/// cluster's timelines, whatever its term.
+fn is_in_branch(
+    history: &History,
+    branch: BlockId,
+    cluster: ClusterId,
+    height: Height,
+) -> Result<bool, Unavailable> {
+    let finality = history.finality(height)?;
+    let certified_in = finality.certificate.claim.block.term.timeline();
+    Ok(certified_in <= branch.term.timeline() || finality.header.cluster != cluster)
 }
 
 /// Whether the timeline with this tag had the same block at `height` as the backup on which `genesis`

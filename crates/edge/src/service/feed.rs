@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     History, Outlook, Service,
-    access::{View, bad_key},
+    access::{UNREACHED, View, bad_key},
     cursor::place_of,
     event_queue::{EventQueue, PAGE_TRANSFERS_MAX, Queued},
     live_feeds::{Attachment, Subscription},
@@ -100,8 +100,12 @@ impl Service {
         let pass = self.issue_pass(key).await?;
         let from = request.cursor.map(place_of);
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
-        let (member, now) =
-            self.view_from(key, from.map(|it| it.height.previous().0), look).await?;
+        let viewed = self.view_from(key, from.map(|it| it.height.previous().0), look).await;
+        // A recovery may have left the ledger below the cursor, and only this error says where to resume.
+        if viewed.as_ref().is_err_and(|it| *it == UNREACHED.into()) {
+            self.check_cursor(key, request.cursor).await?;
+        }
+        let (member, now) = viewed?;
         let timeline = self.check_cursor(key, request.cursor).await?;
         let earliest = request.from_earliest().then(|| self.gateway.history().extent().oldest);
         // The key was good at `now`, so a read with an end need not wait for the next tick to get that far.

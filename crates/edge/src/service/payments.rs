@@ -67,9 +67,10 @@ impl Service {
                     name,
                     payer,
                     from: next,
+                    with_notices: with_notices == Some(true),
                 })
             });
-            let mut part = match part.await {
+            let part = match part.await {
                 // The floor has risen meanwhile.
                 Err(problem)
                     if problem.code == ProblemCode::TooOld
@@ -82,9 +83,6 @@ impl Service {
                 }
                 part => part?,
             };
-            if with_notices != Some(true) {
-                notices::leave_out(&mut part);
-            }
             page.entries.extend(part.entries);
             page.events.extend(part.events);
             (page.next, page.more) = (part.next, part.more);

@@ -5,7 +5,7 @@ use kestrel_types::MemberId;
 use super::element::{Element, Result};
 use crate::{
     Directory, FileError,
-    directory::{Party, Resolved},
+    directory::{MEMBER_SCHEME, Party, Resolved},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,6 +27,18 @@ struct Bank<'a> {
 }
 
 impl<'a> Bank<'a> {
+    /// A payee's message gives the paying member's id beside any name that does not show it.
+    fn of_payer(agent: Option<Element<'a>>) -> Result<Self> {
+        let others = agent.iter().flat_map(|it| it.all("FinInstnId")).flat_map(|it| it.all("Othr"));
+        for other in others {
+            if other.text_at(&["SchmeNm", "Prtry"])?.is_some_and(|it| it == MEMBER_SCHEME) {
+                let member = Some(other.require(&["Id"])?.parse(str::parse)?);
+                return Ok(Self { member, ..Self::default() });
+            }
+        }
+        Self::of(agent)
+    }
+
     fn of(agent: Option<Element<'a>>) -> Result<Self> {
         let Some(agent) = agent else { return Ok(Self::default()) };
         let bank = agent.find(&["FinInstnId"])?.unwrap_or(agent);
@@ -113,9 +125,9 @@ pub(super) fn payer(
     transaction: Element<'_>,
     given: Option<MemberId>,
 ) -> Result<Option<MemberId>> {
-    let mut bank = Bank::of(transaction.find(&["OrgnlTxRef", "DbtrAgt"])?)?;
+    let mut bank = Bank::of_payer(transaction.find(&["OrgnlTxRef", "DbtrAgt"])?)?;
     if bank.bic.or(bank.other).is_none() && bank.member.is_none() {
-        bank = Bank::of(transaction.find(&["RtrChain", "CdtrAgt"])?)?;
+        bank = Bank::of_payer(transaction.find(&["RtrChain", "CdtrAgt"])?)?;
     }
     let listed = bank.bic.map(|bic| bic.parse(|text| directory.member(text))).transpose()?;
     if let Some(named) = listed.flatten().or(bank.member) {

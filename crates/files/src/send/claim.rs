@@ -149,7 +149,7 @@ pub(super) fn of_late_offer(id: PaymentId) -> Operation {
     claim(id, LATE_OFFER.into())
 }
 
-pub(super) fn is_of_late_offer(operation: &Operation) -> bool {
+pub(crate) fn is_of_late_offer(operation: &Operation) -> bool {
     *operation.inner() == nothing(LATE_OFFER.into())
 }
 

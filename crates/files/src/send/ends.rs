@@ -4,10 +4,11 @@ use std::collections::HashMap;
 
 use futures_util::future::try_join_all;
 use kestrel_api::Cursor;
-use kestrel_client::{Error, FeedEvent, Freshness, PaymentSearch};
+use kestrel_client::{Error, FeedEvent};
 use kestrel_types::{EventKind, PaymentId};
 
 use super::{READS_MAX, Run, Status};
+use crate::lookup::{Found, Need};
 
 /// The statuses of the offers that are not known to have ended.
 type Open<'a> = HashMap<PaymentId, &'a mut Status>;
@@ -23,14 +24,14 @@ impl Run<'_> {
             return Ok(());
         };
         if open.len() <= READS_MAX {
-            let search = async |id| {
-                let search = PaymentSearch::by_id(id).sent_by(client.identity().member);
-                self.common.read(client.find_payments(&search, Freshness::Session)).await
+            let payer = Some(client.identity().member);
+            let follow = async |(id, status): (_, &mut Status)| {
+                let found = self.common.read(Found::search(client, id, payer, Need::End)).await?;
+                let ended = found.payments.into_iter().find(|it| !it.is_open());
+                ended.into_iter().for_each(|it| *status = it.status);
+                Ok::<_, Error>(())
             };
-            for found in try_join_all(open.keys().copied().map(&search)).await? {
-                self.note_ends(found.events, &mut open);
-            }
-            return Ok(());
+            return try_join_all(open.into_iter().map(&follow)).await.map(drop);
         }
         let now = client.feed_from_now().await?.cursor();
         // Only a cursor from a replica names its timeline.

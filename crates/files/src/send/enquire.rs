@@ -1,21 +1,118 @@
-//! What the ledger shows of a payment from or to the member: for a pacs.028, and to address a notice.
+//! Finds the payment that a transaction is about, and answers a pacs.028.
+
+use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_client::{Client, Error, Freshness, PaymentSearch};
-use kestrel_types::{Amount, Currency, EventKind, MemberId, Operation, Outcome, PaymentId};
+use kestrel_client::{Client, Error, Freshness};
+use kestrel_types::{Account, AccountId, Amount, Currency, MemberId, PaymentId, Transfer};
 
-use super::{Common, READS_MAX, SendError, Sent, Status, claim, status::UETR_ADVICE};
-use crate::{Action, FileError, Item, Original, PaymentFile};
+use super::{Common, READS_MAX, SendError, Sent, Status, status::UETR_ADVICE};
+use crate::{
+    Action, FileError, Item, Original, PaymentFile,
+    known::Known,
+    labels::label,
+    lookup::{Found, Kind, Need, Payment},
+    write::uetr,
+};
 
-/// One payment with the id that was sought.
-pub(super) struct Standing {
-    pub(super) payer: MemberId,
-    /// The ledger names it to the payer only once an offer has ended.
-    pub(super) payee: Option<MemberId>,
-    pub(super) status: Status,
-    amount: Amount,
-    currency: Option<Currency>,
-    reference: Option<String>,
+/// The lookups of one message. They see all that any process of the member was shown before it arrived.
+pub(super) struct Lookup<'a> {
+    client: &'a Client,
+    common: &'a Common,
+    arrived_at: Instant,
+}
+
+impl<'a> Lookup<'a> {
+    pub(super) fn new(client: &'a Client, common: &'a Common) -> Self {
+        Self { client, common, arrived_at: Instant::now() }
+    }
+
+    pub(super) async fn catch_up(&self) -> Result<(), Error> {
+        self.common.barrier.pass(self.client, self.arrived_at).await
+    }
+
+    /// The payment of this `payer`. With none named, it is the only one to the member that has the id.
+    pub(super) async fn find(
+        &self,
+        id: PaymentId,
+        payer: Option<MemberId>,
+        need: Need,
+    ) -> Result<Payment, Error> {
+        // What is found is final. Only an up-to-date search shows that there is no payment, no end or no second payer.
+        if payer.is_some()
+            && let Some(payment) = self.search(id, payer, need).await?.payments.pop()
+            && (need == Need::Terms || !payment.is_open())
+        {
+            return Ok(payment);
+        }
+        self.find_afresh(id, payer, need).await
+    }
+
+    async fn find_afresh(
+        &self,
+        id: PaymentId,
+        payer: Option<MemberId>,
+        need: Need,
+    ) -> Result<Payment, Error> {
+        self.catch_up().await?;
+        let Found { mut payments, is_truncated, .. } = self.search(id, payer, need).await?;
+        let member = self.client.identity().member;
+        payments
+            .retain(|it| payer.is_some() || it.payee == Some(member) && it.kind != Kind::Return);
+        match &payments[..] {
+            [] if is_truncated => Err(Error::TooOld),
+            [] => {
+                let whose = match payer {
+                    Some(payer) if payer == member => "has made no payment".into(),
+                    Some(payer) => format!("has had no payment from member {payer}"),
+                    None => "was made no offer or payment".into(),
+                };
+                Err(Error::NotFound(format!("this member {whose} with the id {id}").into()))
+            }
+            [_] => Ok(payments.remove(0)),
+            [first, second, ..] => {
+                let (first, second) = (first.payer, second.payer);
+                let why = format!(
+                    "members {first} and {second} have both used the id {id}: give --payer"
+                );
+                Err(Error::Invalid(why.into()))
+            }
+        }
+    }
+
+    async fn search(
+        &self,
+        id: PaymentId,
+        payer: Option<MemberId>,
+        need: Need,
+    ) -> Result<Found, Error> {
+        self.common.read(Box::pin(Found::search(self.client, id, payer, need))).await
+    }
+
+    /// One of the member's accounts, which may have only just been opened.
+    pub(super) async fn account(&self, id: AccountId) -> Result<Account, Error> {
+        let read = async || self.common.read(self.client.balance(id, Freshness::Session)).await;
+        let found = match read().await {
+            Err(Error::NotFound(_)) => {
+                self.catch_up().await?;
+                read().await
+            }
+            found => found,
+        };
+        found.map(|it| it.value)
+    }
+
+    /// With no payer named, the member's own payment is meant. Banks number their payments alike, so only a UETR that
+    /// the member has not used can also name a payment to it.
+    async fn standing(&self, id: PaymentId, payer: Option<MemberId>) -> Result<Payment, Error> {
+        let whose = payer.unwrap_or(self.client.identity().member);
+        match self.find_afresh(id, Some(whose), Need::End).await {
+            Err(Error::NotFound(_) | Error::TooOld) if payer.is_none() && uetr(id).is_some() => {
+                self.find_afresh(id, None, Need::End).await
+            }
+            found => found,
+        }
+    }
 }
 
 /// Answers each transaction of a pacs.028. It sends nothing.
@@ -24,110 +121,62 @@ pub(super) async fn answer(
     common: &Common,
     file: &PaymentFile,
 ) -> Result<Sent, SendError> {
-    client.member(client.identity().member, Freshness::Linearizable).await?;
+    let lookup = Lookup::new(client, common);
+    lookup.catch_up().await?;
     let ask = async |item: &Item| {
         let Action::Enquiry { payer, original } = &item.action else {
             unreachable!("a message has one kind")
         };
-        match common.read(Box::pin(standing(client, item.id, *payer, original))).await {
-            Ok(standing) => Ok(standing.status),
+        let found = lookup.standing(item.id, *payer).await;
+        match found.and_then(|it| original.check(&Known::from(&it)).map(|()| it)) {
+            Ok(payment) => Ok((payment.status, Some(payment.payer))),
             Err(Error::Invalid(why)) => Err(FileError::at(item.line, why)),
-            Err(Error::NotFound(why)) => Ok(Status::Unknown(Error::NotFound(
-                format!("{why}, though one may be on its way. {UETR_ADVICE}").into(),
-            ))),
-            Err(error) => Ok(Status::Unknown(error)),
+            Err(Error::NotFound(why)) => {
+                let advice = "For another member's payment, name its payer. A return has the id that its answer gave";
+                let why = format!("{why}, though one may be on its way. {UETR_ADVICE}. {advice}");
+                Ok((Status::Unknown(Error::NotFound(why.into())), None))
+            }
+            Err(error) => Ok((Status::Unknown(error), None)),
         }
     };
-    let statuses = stream::iter(&file.items).map(&ask).buffered(READS_MAX).try_collect().await?;
-    Ok(Sent { statuses, repeats: 0, shortfall: None })
+    let (statuses, payers) =
+        stream::iter(&file.items).map(&ask).buffered(READS_MAX).try_collect().await?;
+    Ok(Sent { statuses, payers, repeats: 0, shortfall: None })
 }
 
-/// The one payment with this id, and of this `payer` if one is named. It must be what `original` says.
-pub(super) async fn standing(
-    client: &Client,
-    id: PaymentId,
-    payer: Option<MemberId>,
-    original: &Original,
-) -> Result<Standing, Error> {
-    let search = payer.into_iter().fold(PaymentSearch::by_id(id), PaymentSearch::sent_by);
-    let (found, member) =
-        (client.find_payments(&search, Freshness::Session).await?, client.identity().member);
-    // What comes later says more of the same payment.
-    let mut all = Vec::new();
-    for entry in &found.entries {
-        for credit in entry.received.iter().filter(|it| it.payment_id == Some(id)) {
-            let (status, reference) = (Status::Settled(entry.place), credit.reference.clone());
-            let of_payer = |payer| Standing {
-                payer,
-                payee: Some(member),
-                status,
-                amount: credit.amount,
-                currency: None,
-                reference,
+impl Original {
+    /// Fails unless this is what a message about the payment may say of it.
+    pub(super) fn check(&self, known: &Known) -> Result<(), Error> {
+        self.check_legs(&known.legs, known)
+    }
+
+    /// Likewise of these among its legs, each of which its payee was told in a message of its own.
+    pub(super) fn check_legs(&self, legs: &[Transfer], known: &Known) -> Result<(), Error> {
+        let Some(first) = legs.first() else { return Ok(()) };
+        if let Some(stated @ (amount, currency)) = self.money {
+            let text = |(amount, currency): (Amount, Currency)| {
+                format!("{} {currency}", currency.format_amount(amount.0))
             };
-            all.extend(credit.payer.map(of_payer));
+            let found @ (sum, paid_in) = (sum(legs), known.currency.unwrap_or(currency));
+            if paid_in != currency || sum != amount && legs.iter().all(|it| it.amount != amount) {
+                return Err(differs("amount", &text(stated), &text(found)));
+            }
         }
-        let Some(sent) =
-            entry.sent.as_ref().filter(|it| it.request.operation.payment_id() == Some(id))
-        else {
-            continue;
-        };
-        let (operation, place) = (&sent.request.operation, entry.place);
-        let (Operation::Transfer(transfer) | Operation::Offer { transfer, .. }) = operation.inner()
-        else {
-            continue;
-        };
-        let status = match (sent.outcome, operation.inner()) {
-            _ if claim::is_of_late_offer(operation) => Status::late(place),
-            // Any other claim is no payment.
-            _ if transfer.amount.0 == 0 => continue,
-            (Outcome::Refused(why), _) => Status::Refused(place, why),
-            (_, Operation::Offer { .. }) => Status::Offered(place),
-            _ => Status::Settled(place),
-        };
-        let (currency, reference) =
-            (operation.stated_currency(), transfer.reference.as_deref().map(String::from));
-        all.push(Standing {
-            payer: sent.member,
-            payee: None,
-            status,
-            amount: transfer.amount,
-            currency,
-            reference,
-        });
+        let Some(stated) = &self.reference else { return Ok(()) };
+        let mut references = legs.iter().filter_map(|it| it.reference.as_deref());
+        let is_its = known.labels.names.end_to_end.as_ref() == Some(stated)
+            || references.any(|it| it == stated || label(it).as_ref() == Some(stated));
+        let found = first.reference.as_deref().unwrap_or_default();
+        if is_its { Ok(()) } else { Err(differs("EndToEndId", stated, found)) }
     }
-    for told in &found.events {
-        let (event, place) = (told.event, told.place);
-        let status = match event.kind {
-            EventKind::Offered { id: of, .. } if of == id => Status::Offered(place),
-            EventKind::OfferEnded(of, end) if of == id => Status::of_end(end, place),
-            _ => continue,
-        };
-        let (currency, reference) =
-            (Some(event.currency), event.reference.text().map(String::from));
-        all.push(Standing {
-            payer: event.payer,
-            payee: Some(event.payee),
-            status,
-            amount: event.amount,
-            currency,
-            reference,
-        });
-    }
-    let last = all.pop().ok_or_else(|| match found.truncated_before {
-        Some(_) => Error::TooOld,
-        None => Error::NotFound(format!("this member has no payment with the id {id}").into()),
-    })?;
-    if let Some(other) = all.iter().find(|it| it.payer != last.payer) {
-        let why = format!(
-            "members {} and {} have both used the id {id}: give --payer",
-            other.payer, last.payer
-        );
-        return Err(Error::Invalid(why.into()));
-    } else if last.amount.0 > 0 {
-        let currency = last.currency.or(original.money.map(|it| it.1));
-        currency.into_iter().try_for_each(|it| original.check_amount(last.amount, it))?;
-        original.check_reference(last.reference.as_deref())?;
-    }
-    Ok(last)
+}
+
+pub(super) fn sum(legs: &[Transfer]) -> Amount {
+    Amount(legs.iter().fold(0, |sum, it| sum.saturating_add(it.amount.0)))
+}
+
+fn differs(what: &str, stated: &str, found: &str) -> Error {
+    let why =
+        format!("the original's {what} is {stated:?}, but the payment with that id has {found:?}");
+    Error::Invalid(why.into())
 }

@@ -21,7 +21,7 @@ use super::{
     send_with,
     watch::Watch,
 };
-use crate::{KnownOffers, PaymentFile};
+use crate::{KnownPayments, PaymentFile};
 
 /// The most messages that go through `send` at once. Each makes dozens of reads.
 const FULL_RUNS_MAX: usize = 8;
@@ -73,7 +73,7 @@ impl Express {
     }
 
     /// The offers that it need not look up to check an answer. An [`Inbox`](crate::write::Inbox) adds them.
-    pub fn offers(&self) -> Arc<KnownOffers> {
+    pub fn offers(&self) -> Arc<KnownPayments> {
         self.common.offers.clone()
     }
 

@@ -21,10 +21,13 @@ use std::{collections::HashSet, sync::Arc};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{AccountId, Currency, Height, Operation, ReadToken, RulesVersion, TimelineId};
+use kestrel_types::{
+    AccountId, Currency, Height, MemberId, Operation, ReadToken, RulesVersion, TimelineId,
+};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::claim::is_of_late_offer;
 use self::{admit::Admission, bind::Binding, recorded::place_of_payment};
 pub use self::{
     carry::Shortfall,
@@ -32,7 +35,7 @@ pub use self::{
     express::Express,
     status::{Doubt, Status},
 };
-use crate::{Action, FileError, Item, KnownOffers, PaymentFile};
+use crate::{Action, FileError, Item, KnownPayments, PaymentFile, lookup::Barrier};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
@@ -44,6 +47,8 @@ const ACCOUNTS_KNOWN_MAX: usize = 1 << 20;
 pub struct Sent {
     /// One for each of its transactions.
     pub statuses: Vec<Status>,
+    /// For a request for a status, the payer of each payment that was found. Otherwise it is empty.
+    pub payers: Vec<Option<MemberId>>,
     /// How many of them the ledger had recorded before this run began.
     pub repeats: usize,
     /// Why some payees lack their details, if any do.
@@ -70,15 +75,16 @@ struct Common {
     reads: Semaphore,
     /// Accounts that are known to be the member's. Neither an owner nor a currency ever changes.
     accounts: Mutex<HashSet<(AccountId, Currency)>>,
-    offers: Arc<KnownOffers>,
+    offers: Arc<KnownPayments>,
+    barrier: Barrier,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
     ends_late_offers: bool,
 }
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers) = Default::default();
-        Self { reads: Semaphore::new(READS_MAX), accounts, offers, ends_late_offers }
+        let (accounts, offers, barrier) = Default::default();
+        Self { reads: Semaphore::new(READS_MAX), accounts, offers, barrier, ends_late_offers }
     }
 
     /// Makes a read in its turn.
@@ -149,7 +155,7 @@ impl Run<'_> {
     async fn prepare(&mut self, rules: Option<RulesVersion>) -> Result<bool, SendError> {
         let items = self.file.items.iter().enumerate();
         let items = items.inspect(|(done, _)| (self.progress)("checked", *done));
-        let offers = operation::open_offers(self.client);
+        let offers = operation::Lookups::new(self.client, self.common);
         let operations = stream::iter(items).map(|(_, item)| operation::of(self, &offers, item));
         self.operations = operations.buffered(READS_MAX).try_collect().await?;
         self.carry(rules).await
@@ -192,7 +198,7 @@ impl Run<'_> {
             }
             true => None,
         };
-        Ok(Sent { statuses, repeats, shortfall })
+        Ok(Sent { statuses, payers: Vec::new(), repeats, shortfall })
     }
 
     async fn admit_and_pay(&mut self) -> Result<Vec<Status>, SendError> {
@@ -289,8 +295,9 @@ async fn check_paying_accounts(
         }
         _ => None,
     });
+    let lookup = enquire::Lookup::new(client, common);
     let check = async |(line, account, currency)| {
-        let why = match common.read(Box::pin(client.balance(account, Freshness::Session))).await {
+        let why = match Box::pin(lookup.account(account)).await {
             Ok(own) if own.owner == member && own.currency == currency => {
                 let mut known = common.accounts.lock();
                 if known.len() == ACCOUNTS_KNOWN_MAX {

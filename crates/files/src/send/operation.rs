@@ -6,37 +6,49 @@ use futures_util::{
     FutureExt, TryStreamExt,
     future::{LocalBoxFuture, Shared},
 };
-use kestrel_client::{Client, Error, Freshness, PaymentSearch, Received};
+use kestrel_client::{Client, Error, Freshness, Received};
 use kestrel_types::{
-    Amount, Currency, LedgerEvent, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId,
+    Amount, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId, Transfer,
 };
 
 use super::{
-    Run, SendError, age,
-    enquire::{self, Standing},
+    Common, Run, SendError, Status, age,
+    enquire::{Lookup, sum},
     status::UETR_ADVICE,
 };
-use crate::{Action, FileError, Item, Original, offers::Key};
+use crate::{
+    Action, FileError, Item, Original,
+    known::{Key, Known},
+    labels::Labels,
+    lookup::{Kind, Need, Payment},
+};
 
-/// The member's open offers by their payers and ids. They are listed once, if any row needs them.
-type OpenOffers<'a> =
-    Shared<LocalBoxFuture<'a, Result<Rc<HashMap<(MemberId, PaymentId), OpenOffer>>, Error>>>;
+type OpenOffers = Rc<HashMap<(MemberId, PaymentId), OpenOffer>>;
 
-pub(super) fn open_offers(client: &Client) -> OpenOffers<'_> {
-    let list = async {
-        let pages = client.offers(client.identity().member, Freshness::Session);
-        let offers: Vec<_> = pages.map_ok(|page| page.items).try_concat().await?;
-        Ok(Rc::new(offers.into_iter().map(|it| ((it.payer, it.id), it)).collect()))
-    };
-    list.boxed_local().shared()
+/// What the rows of one run share.
+pub(super) struct Lookups<'a> {
+    payments: Lookup<'a>,
+    /// The member's open offers by their payers and ids. They are listed once, if any row needs them.
+    open_offers: Shared<LocalBoxFuture<'a, Result<OpenOffers, Error>>>,
+}
+
+impl<'a> Lookups<'a> {
+    pub(super) fn new(client: &'a Client, common: &'a Common) -> Self {
+        let list = async {
+            let pages = client.offers(client.identity().member, Freshness::Session);
+            let offers: Vec<_> = pages.map_ok(|page| page.items).try_concat().await?;
+            Ok(Rc::new(offers.into_iter().map(|it| ((it.payer, it.id), it)).collect()))
+        };
+        Self { payments: Lookup::new(client, common), open_offers: list.boxed_local().shared() }
+    }
 }
 
 pub(super) async fn of(
     run: &Run<'_>,
-    offers: &OpenOffers<'_>,
+    lookups: &Lookups<'_>,
     item: &Item,
 ) -> Result<Operation, SendError> {
-    resolve(run, offers, item).await.map_err(|error| match error {
+    resolve(run, lookups, item).await.map_err(|error| match error {
         Error::NotFound(why) => FileError::at(item.line, format!("{why}. {UETR_ADVICE}")).into(),
         Error::Invalid(why) => FileError::at(item.line, why).into(),
         Error::TooOld => SendError::Forgotten(FileError::at(
@@ -49,13 +61,13 @@ pub(super) async fn of(
 
 async fn resolve(
     run: &Run<'_>,
-    offers: &OpenOffers<'_>,
+    lookups: &Lookups<'_>,
     item @ &Item { id, ref action, ref origin, .. }: &Item,
 ) -> Result<Operation, Error> {
     Ok(match *action {
         Action::Pay { .. } => item.payment(u32::MAX).expect("it is a payment"),
         Action::Answer { payer, rejection, ref original } => {
-            let payer = payer_of_offer(run, offers, id, payer, original).await?;
+            let payer = payer_of_offer(run, lookups, id, payer, original).await?;
             rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
                 payer,
                 id,
@@ -64,13 +76,12 @@ async fn resolve(
         }
         Action::Notice { kind, payment_id, to, reason, ref original } => {
             let (member, is_recall) = (run.client.identity().member, kind == NoticeKind::Recall);
-            let search = enquire::standing(
-                run.client,
-                payment_id,
-                if is_recall { Some(member) } else { to },
-                original,
-            );
-            let Standing { payer, payee, .. } = run.common.read(Box::pin(search)).await?;
+            let whose = if is_recall { Some(member) } else { to };
+            // Only an offer's end tells its payer who was paid.
+            let need = if is_recall && to.is_none() { Need::End } else { Need::Terms };
+            let payment = Box::pin(lookups.payments.find(payment_id, whose, need)).await?;
+            original.check(&Known::from(&payment))?;
+            let Payment { payer, payee, .. } = payment;
             let unnamed = "the ledger does not tell the payer who was paid: name that bank, as OrgnlTxRef/CdtrAgt or as `payee`";
             let to = if is_recall {
                 payee.or(to).ok_or_else(|| Error::Invalid(unnamed.into()))?
@@ -84,8 +95,9 @@ async fn resolve(
         }
         Action::Enquiry { .. } => unreachable!("nothing is sent for it"),
         Action::Return { payer, of, amount, currency, ref original } => {
-            let search = find_payment(run.client, of.payment_id, payer, currency, original);
-            let mut received = run.common.read(Box::pin(search)).await;
+            let found = Box::pin(lookups.payments.find(of.payment_id, payer, Need::End)).await;
+            let member = run.client.identity().member;
+            let mut received = found.and_then(|it| part_to_return(member, &it, amount, original));
             if origin.is_original_vague && run.since.0 > 0 && received.is_ok() {
                 let why = "another bank may have used that TxId before the retained history: give OrgnlUETR or --payer";
                 received = Err(Error::Invalid(why.into()));
@@ -106,23 +118,33 @@ async fn resolve(
     })
 }
 
-async fn find_payment(
-    client: &Client,
-    id: PaymentId,
-    payer: Option<MemberId>,
-    currency: Currency,
+/// The part of a payment that a return of `amount` is about. A link may have paid several of the member's accounts.
+fn part_to_return(
+    member: MemberId,
+    payment @ &Payment { payer, id, .. }: &Payment,
+    amount: Amount,
     original: &Original,
 ) -> Result<Received, Error> {
-    let received = client.received(id, payer, Freshness::Session).await?;
-    original.check_amount(received.amount, currency)?;
-    if original.reference.is_some() {
-        let search = PaymentSearch::by_id(received.id).sent_by(received.payer);
-        let found = Box::pin(client.find_payments(&search, Freshness::Session)).await?;
-        let credits = found.entries.iter().flat_map(|entry| &entry.received);
-        let mut credits = credits.filter(|it| it.returnable().is_some());
-        credits.try_for_each(|it| original.check_reference(it.reference.as_deref()))?;
+    let is_paid = matches!(payment.status, Status::Settled(_));
+    if !is_paid || payment.payee != Some(member) || payment.kind == Kind::Return {
+        let why = format!("this member has received no payment with the id {id}");
+        return Err(Error::NotFound(why.into()));
     }
-    Ok(received)
+    let (known, mut legs) = (Known::from(payment), payment.legs.clone());
+    legs.sort_by_key(|it| (it.from, it.to));
+    let mut parts = Vec::from_iter(legs.chunk_by(|a, b| (a.from, a.to) == (b.from, b.to)));
+    if parts.len() > 1 {
+        parts.retain(|it| sum(it) >= amount && original.check_legs(it, &known).is_ok());
+    }
+    let &[part] = &parts[..] else {
+        original.check(&known)?;
+        let why = format!(
+            "several legs of the payment {id} may be meant: give the original amount of one"
+        );
+        return Err(Error::Invalid(why.into()));
+    };
+    original.check_legs(part, &known)?;
+    Ok(Received { payer, id, from: part[0].from, to: part[0].to, amount: sum(part) })
 }
 
 /// The part of a payment that the return with this id has given back since the file was made.
@@ -141,7 +163,7 @@ async fn returned_by(run: &Run<'_>, id: PaymentId) -> Result<Option<Received>, E
 
 async fn payer_of_offer(
     run: &Run<'_>,
-    offers: &OpenOffers<'_>,
+    lookups: &Lookups<'_>,
     id: PaymentId,
     named: Option<MemberId>,
     original: &Original,
@@ -151,69 +173,25 @@ async fn payer_of_offer(
     }
     // Only a search can show that no second payer has used the id.
     if let Some(payer) = named
-        && let Some(known) = run.common.offers.get(Key::incoming(run.timeline, payer, id))
+        && let Some(known) = run.common.offers.get(Key::new(run.timeline, payer, id))
     {
-        original.check_amount(known.amount, known.currency)?;
-        original.check_reference(known.reference.as_deref())?;
-        return Ok(payer);
+        return original.check(&known).map(|()| payer);
     }
-    let offer = match (run.common.read(Box::pin(find_offer(run.client, id, named))).await, named) {
+    match (Box::pin(lookups.payments.find(id, named, Need::Terms)).await, named) {
         // The ledger refuses this answer alone, unless the offer has outlived the retained history.
         (Err(Error::NotFound(_) | Error::TooOld), Some(payer)) => {
-            if let Some(open) = Box::pin(offers.clone()).await?.get(&(payer, id)) {
-                original.check_amount(open.amount, open.currency)?;
-                original.check_reference(open.reference.text())?;
+            if let Some(open) = Box::pin(lookups.open_offers.clone()).await?.get(&(payer, id)) {
+                let reference = open.reference.text().map(Box::from);
+                let transfer =
+                    Transfer { reference, ..Transfer::new(open.from, open.to, open.amount) };
+                let (legs, currency) = (vec![transfer], Some(open.currency));
+                original.check(&Known { legs, currency, labels: Labels::default(), made: None })?;
             }
-            return Ok(payer);
+            Ok(payer)
         }
-        (found, _) => found?,
-    };
-    original.check_amount(offer.amount, offer.currency)?;
-    original.check_reference(offer.reference.text())?;
-    Ok(offer.payer)
-}
-
-async fn find_offer(
-    client: &Client,
-    id: PaymentId,
-    payer: Option<MemberId>,
-) -> Result<LedgerEvent, Error> {
-    let search = payer.into_iter().fold(PaymentSearch::by_id(id), PaymentSearch::sent_by);
-    let found = client.find_payments(&search, Freshness::Session).await?;
-    let events = found.events.iter().map(|it| it.event);
-    let mut offers = events.filter(|it| it.payee == client.identity().member);
-    let first = offers.next().ok_or_else(|| {
-        Error::NotFound(format!("this member was made no offer with the id {id}").into())
-    })?;
-    match offers.find(|it| it.payer != first.payer).map(|second| (first.payer, second.payer)) {
-        Some((first, second)) => Err(Error::Invalid(
-            format!("members {first} and {second} have both used the id {id}: give --payer").into(),
-        )),
-        None => Ok(first),
-    }
-}
-
-impl Original {
-    pub(super) fn check_amount(&self, amount: Amount, currency: Currency) -> Result<(), Error> {
-        let text = |(amount, currency): (Amount, Currency)| {
-            format!("{} {currency}", currency.format_amount(amount.0))
-        };
-        compare("amount", self.money.map(text).as_deref(), &text((amount, currency)))
-    }
-
-    pub(super) fn check_reference(&self, reference: Option<&str>) -> Result<(), Error> {
-        compare("EndToEndId", self.reference.as_deref(), reference.unwrap_or_default())
-    }
-}
-
-fn compare(what: &str, stated: Option<&str>, found: &str) -> Result<(), Error> {
-    match stated.filter(|stated| *stated != found) {
-        Some(stated) => Err(Error::Invalid(
-            format!(
-                "the original's {what} is {stated:?}, but the payment with that id has {found:?}"
-            )
-            .into(),
-        )),
-        None => Ok(()),
+        (Ok(payment), None) if payment.kind != Kind::Offer => {
+            Err(Error::NotFound(format!("this member was made no offer with the id {id}").into()))
+        }
+        (found, _) => found.and_then(|it| original.check(&Known::from(&it)).map(|()| it.payer)),
     }
 }

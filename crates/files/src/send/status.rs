@@ -114,7 +114,7 @@ impl Status {
     }
 
     /// Of an offer whose time was up before it was made.
-    pub(super) fn late(place: Place) -> Self {
+    pub(crate) fn late(place: Place) -> Self {
         Self::of_end(OfferEnd::Expired, place)
     }
 

@@ -2,17 +2,19 @@
 
 use std::io::{Error, Result, Write};
 
-use kestrel_types::{AccountId, Amount, Currency, Details, MemberId, Reason, ReturnOf};
+use kestrel_types::{AccountId, Amount, Currency, Details, MemberId, PaymentId, Reason, ReturnOf};
 use serde_json::{Value, json};
 
 use super::{
+    incoming::UNKNOWN,
     schema::Fitter,
-    xml::{Xml, printable},
+    xml::{Xml, printable, uetr},
 };
 use crate::{
-    Directory,
+    Directory, Names,
     details::{self, Elements},
-    directory::Party,
+    directory::{MEMBER_SCHEME, Party},
+    labels::{Labels, label, transaction_id},
 };
 
 /// What is left of a payment's details to be placed.
@@ -63,6 +65,45 @@ impl<'a> Draft<'a> {
         truth
     }
 
+    /// Likewise for an identifier, of which the `label` is what an answer may repeat.
+    pub(super) fn relabel(&mut self, path: &[&str], label: Option<String>) -> Value {
+        let (stated, label) = (self.take(path), Value::from(label));
+        self.note_loss(!stated.is_null() && stated != label && stated != UNKNOWN);
+        label
+    }
+
+    pub(super) fn lacks(&self, path: &[&str]) -> bool {
+        self.peek(path).is_null()
+    }
+
+    pub(super) fn peek(&self, path: &[&str]) -> &Value {
+        let first = self.elements.get(path[0]).unwrap_or(&Value::Null);
+        path[1..].iter().fold(first, |parent, name| &parent[name])
+    }
+
+    /// The elements by which a return or a notice names the payment `id`. With its `labels` they are those that the
+    /// reader knows. Without, they are the sender's word, less any `TxId` of another payment, and less the message,
+    /// since the two banks know different ones.
+    pub(super) fn original(&mut self, id: PaymentId, labels: Option<&Labels>) -> Value {
+        self.take(&["OrgnlGrpInf"]);
+        let names = labels.map(|it| it.names.clone()).unwrap_or_else(|| {
+            let stated = |name| self.peek(&[name]).as_str().and_then(label);
+            Names {
+                instruction: stated("OrgnlInstrId"),
+                end_to_end: stated("OrgnlEndToEndId"),
+                transaction: transaction_id(self.peek(&["OrgnlTxId"]), Some(id)),
+            }
+        });
+        let group = |id| json!({ "OrgnlMsgId": id, "OrgnlMsgNmId": "pacs.008" });
+        json!({
+            "OrgnlGrpInf": labels.and_then(|it| it.message_id.as_ref()).map(group),
+            "OrgnlInstrId": self.relabel(&["OrgnlInstrId"], names.instruction),
+            "OrgnlEndToEndId": self.relabel(&["OrgnlEndToEndId"], names.end_to_end),
+            "OrgnlTxId": self.relabel(&["OrgnlTxId"], names.transaction),
+            "OrgnlUETR": self.overrule(&["OrgnlUETR"], uetr(id).into()),
+        })
+    }
+
     /// A party's `stated` agent and account, less what the reader's directory gives to another member or account than
     /// the ledger's. The reader would else answer another member's offer, or credit a customer who was not paid.
     pub(super) fn party(
@@ -71,19 +112,61 @@ impl<'a> Draft<'a> {
         (member, account): (Option<MemberId>, AccountId),
         directory: &Directory,
     ) -> [Option<Value>; 2] {
-        let ([agent, own], member) = (stated, member.or(directory.owner(account)));
+        let ([agent, own], member) = (stated, member.or(directory.holder(account)));
         let (mut agent, mut own) = (self.fit("Agent", agent), self.fit("Account", own));
         let is_anothers = |it: &mut Value| {
-            member_named(it, directory).zip(member).is_some_and(|(named, it)| named != it)
+            member.is_some_and(|member| members_named(it, directory).any(|named| named != member))
         };
         let false_agent = agent.take_if(is_anothers);
-        let is_another = |it: &mut Value| {
-            // An account with an IBAN of its own stands for no customer whom the directory lacks.
-            let named = account_named(it, agent.as_ref(), directory);
-            named.map_or(directory.iban(account).is_some(), |it| it != account)
+        let is_another = |it: &mut Value| match account_named(it, agent.as_ref(), directory) {
+            Some(named) if named == account => false,
+            // Each bank has its own directory. A payer pays the settlement account for any customer whom its own lacks.
+            named if directory.is_settlement(account) => {
+                named.is_some_and(|it| directory.holder(it) != directory.holder(account))
+            }
+            Some(_) => true,
+            // An account with an IBAN of its own stands for no other customer.
+            None => directory.iban(account).is_some(),
         };
         self.note_loss(own.take_if(is_another).or(false_agent).is_some());
         [agent, own]
+    }
+
+    /// An `agent` that names no other member, in a form from which an answer's reader learns the `payer`. A bank that
+    /// the directory does not list keeps its name, for screening, and gets the payer's id beside it.
+    pub(super) fn leading_to(
+        &mut self,
+        mut agent: Value,
+        payer: MemberId,
+        directory: &Directory,
+    ) -> Value {
+        let bank = &agent["FinInstnId"];
+        let is_shown = match bank["BICFI"].as_str() {
+            Some(bic) => directory.member(bic) == Ok(Some(payer)),
+            None => bank["ClrSysMmbId"] == json!({ "MmbId": payer.to_string() }),
+        };
+        if !is_shown || is_member_scheme(&bank["Othr"]) {
+            let id = json!({ "Id": payer.to_string(), "SchmeNm": { "Prtry": MEMBER_SCHEME } });
+            let stated = std::mem::replace(&mut agent["FinInstnId"]["Othr"], id);
+            self.note_loss(!stated.is_null() && stated["Id"] != UNKNOWN);
+        }
+        agent
+    }
+
+    /// Makes the agent at this path, if there is one, lead to the `payer`.
+    pub(super) fn correct_payer(
+        &mut self,
+        [parent, name]: [&str; 2],
+        payer: MemberId,
+        directory: &Directory,
+    ) {
+        if self.elements.get(parent).is_some_and(Value::is_array) {
+            self.take(&[parent]);
+            self.note_loss(true);
+        } else if !self.lacks(&[parent, name]) {
+            let stated = self.elements[parent][name].take();
+            self.elements[parent][name] = self.agent_of(stated, payer, directory);
+        }
     }
 
     pub(super) fn note_loss(&mut self, has_lost: bool) {
@@ -117,16 +200,17 @@ impl<'a> Draft<'a> {
         if is_empty { Value::Null } else { all }
     }
 
-    /// The `stated` agent if the reader's directory shows it to be `member`, and else that member by its id.
+    /// The `stated` agent, [leading to](Self::leading_to) the payer. If it names another member, the payer by its id.
     pub(super) fn agent_of(
         &mut self,
         stated: Value,
-        member: MemberId,
+        payer: MemberId,
         directory: &Directory,
     ) -> Value {
         let mut stated = self.fit("Agent", stated);
-        self.note_loss(stated.take_if(|it| member_named(it, directory) != Some(member)).is_some());
-        stated.unwrap_or_else(|| agent(member))
+        let is_anothers = |it: &mut Value| members_named(it, directory).any(|it| it != payer);
+        self.note_loss(stated.take_if(is_anothers).is_some());
+        stated.map_or_else(|| agent(payer), |it| self.leading_to(it, payer, directory))
     }
 
     /// Moves each element that has no place yet to the one of its name, if that is free.
@@ -159,14 +243,29 @@ impl<'a> Draft<'a> {
     }
 }
 
-fn member_named(agent: &Value, directory: &Directory) -> Option<MemberId> {
+/// Each member that an agent may be taken for. A reader trims every text, and passes over an element that has none.
+pub(super) fn members_named(
+    agent: &Value,
+    directory: &Directory,
+) -> impl Iterator<Item = MemberId> + use<> {
     let (bank, number) = (&agent["FinInstnId"], &agent["FinInstnId"]["ClrSysMmbId"]);
     let listed = bank["BICFI"].as_str().and_then(|bic| directory.member(bic).ok()?);
-    listed.or_else(|| {
-        number["MmbId"].as_str().filter(|_| number["ClrSysId"].is_null())?.trim().parse().ok()
-    })
+    let has_scheme = ["Cd", "Prtry"].iter().any(|it| !trimmed(&number["ClrSysId"][it]).is_empty());
+    let numbered = trimmed(&number["MmbId"]).parse().ok().filter(|_| !has_scheme);
+    let other =
+        trimmed(&bank["Othr"]["Id"]).parse().ok().filter(|_| is_member_scheme(&bank["Othr"]));
+    [listed.or(numbered), other].into_iter().flatten()
 }
 
+fn is_member_scheme(other: &Value) -> bool {
+    trimmed(&other["SchmeNm"]["Prtry"]) == MEMBER_SCHEME
+}
+
+fn trimmed(text: &Value) -> &str {
+    text.as_str().unwrap_or_default().trim()
+}
+
+/// The ledger's account that the directory has for this very customer.
 fn account_named(
     account: &Value,
     agent: Option<&Value>,
@@ -176,7 +275,9 @@ fn account_named(
         (account["Id"]["IBAN"].as_str(), account["Id"]["Othr"]["Id"].as_str().map(str::trim));
     let bic = agent.and_then(|it| it["FinInstnId"]["BICFI"].as_str());
     let resolve = |bic| directory.resolve(&Party { iban, number, bic, member: None }).ok();
-    Some(resolve(bic).or_else(|| iban.and_then(|_| resolve(None)))?.account)
+    let resolved = resolve(bic).or_else(|| iban.and_then(|_| resolve(None)))?;
+    let is_named = !resolved.is_pooled || resolved.name == resolved.account.to_string();
+    is_named.then_some(resolved.account)
 }
 
 pub(super) fn amount(amount: Amount, currency: Currency) -> Value {

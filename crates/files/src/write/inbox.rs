@@ -2,25 +2,23 @@
 
 use std::{io, sync::Arc};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_client::{
-    Client, Error, FeedEntry, FeedEvent, FeedNotice, FeedPage, Freshness, PaymentSearch,
-};
+use kestrel_client::{Client, Error, FeedEntry, FeedEvent, FeedNotice, FeedPage};
 use kestrel_types::{self as types, DayClose, EventKind, Operation, Place, Timestamp};
 
-use super::{Incoming, incoming::Currencies, json, notice, outcome::Outcome, xml::Layout};
-use crate::{
-    Directory, KnownOffers, Status,
-    offers::{Key, Labels, Offer},
+use super::{
+    Incoming,
+    incoming::{Currencies, told_transfer},
+    json, notice,
+    originals::{Name, Originals},
+    outcome::Outcome,
+    xml::Layout,
 };
-
-/// The most searches at once. It leaves the rest of the member's quota to its other work.
-const SEARCHES_MAX: usize = 4;
+use crate::{Directory, KnownPayments, Status, labels::Labels};
 
 /// Turns the pages of one reader into messages. Each follows from the ledger alone, so every reader gets the same.
 pub struct Inbox {
     client: Client,
-    offers: Arc<KnownOffers>,
+    originals: Originals,
     currencies: Currencies,
 }
 
@@ -32,46 +30,76 @@ pub struct Message(pub(super) Content);
 pub(super) enum Content {
     Payment(Incoming),
     Outcome(Outcome),
-    Notice(FeedNotice),
+    /// With the labels of its payment, if that is retained.
+    Notice(FeedNotice, Option<Labels>),
     Close(DayClose),
 }
 
 impl Inbox {
-    /// It notes each offer in `offers`, so that its end need not look it up.
-    pub fn new(client: Client, offers: Arc<KnownOffers>) -> Self {
-        Self { client, offers, currencies: Currencies::default() }
+    /// It notes each offer in `known`, so that its end and its answer need not look it up.
+    pub fn new(client: Client, known: Arc<KnownPayments>) -> Self {
+        let originals = Originals::new(client.clone(), known);
+        Self { client, originals, currencies: Currencies::default() }
     }
 
     /// The messages of a page, in the order of the log. After an error it may be called again.
     pub async fn messages(&mut self, page: &FeedPage) -> Result<Vec<Message>, Error> {
-        let (client, currencies) = (&self.client, &mut self.currencies);
-        let payments =
-            Incoming::among_with(client, currencies, &page.entries, &page.events).await?;
-        payments.iter().for_each(|it| self.note_incoming(it));
-        let mut outcomes = Vec::new();
+        self.originals.note_offers(page);
+        let payments = self.credits(&page.entries, &page.events).await?;
+        let mut all = Vec::from_iter(payments.into_iter().map(Content::Payment));
         for entry in &page.entries {
-            outcomes.extend(self.own(entry).await?);
+            all.extend(self.own(entry).await?.map(Content::Outcome));
         }
-        outcomes.extend(self.ends(&page.events).await?);
-        let all = payments.into_iter().map(Content::Payment);
-        let all = all.chain(outcomes.into_iter().map(Content::Outcome));
-        let all = all.chain(page.notices.iter().cloned().map(Content::Notice));
-        let all = all.chain(page.closes.iter().cloned().map(Content::Close));
-        let mut all = Vec::from_iter(all.map(Message));
+        all.extend(page.events.iter().flat_map(|it| self.ends(it)).map(Content::Outcome));
+        all.extend(page.notices.iter().map(|it| Content::Notice(it.clone(), None)));
+        all.extend(page.closes.iter().cloned().map(Content::Close));
+        let mut all = Vec::from_iter(all.into_iter().map(Message));
         all.sort_by_key(Message::place);
+        self.label(&mut all).await?;
         Ok(all)
     }
 
-    fn note_incoming(&self, payment: &Incoming) {
-        if let Incoming { payer: Some(payer), id: Some(id), lifetime_ms: Some(_), .. } = *payment {
-            let Incoming {
-                transfer: types::Transfer { amount, ref reference, .. }, currency, ..
-            } = *payment;
-            let labels = Labels::of(id, payment.details.as_ref(), reference.as_deref());
-            let labels = Labels { message_id: Some(payment.name()), ..labels };
-            let offer = Offer { amount, currency, reference: reference.clone(), labels };
-            self.offers.add(Key::incoming(self.client.timeline(), payer, id), offer);
+    /// Only the offers, the payments and the returns to the member in a part of its feed.
+    pub async fn incoming(
+        &mut self,
+        entries: &[FeedEntry],
+        events: &[FeedEvent],
+    ) -> Result<Vec<Incoming>, Error> {
+        let payments = self.credits(entries, events).await?.into_iter();
+        let mut all = Vec::from_iter(payments.map(|it| Message(Content::Payment(it))));
+        self.label(&mut all).await?;
+        let payment = |it: Message| if let Content::Payment(it) = it.0 { Some(it) } else { None };
+        Ok(all.into_iter().filter_map(payment).collect())
+    }
+
+    async fn credits(
+        &mut self,
+        entries: &[FeedEntry],
+        events: &[FeedEvent],
+    ) -> Result<Vec<Incoming>, Error> {
+        Incoming::among(&self.client, &mut self.currencies, entries, events).await
+    }
+
+    /// Gives each message about an earlier payment the names by which the member knows that payment.
+    async fn label(&mut self, all: &mut [Message]) -> Result<(), Error> {
+        let Some(through) = all.last().map(|it| it.place().height) else { return Ok(()) };
+        let found = self.originals.find(all.iter().filter_map(Message::original), through).await?;
+        let member = self.client.identity().member;
+        for message in all {
+            let Some(name) = message.original() else { continue };
+            let labels = |is_payee| Some(found.get(&name)?.labels_for(is_payee));
+            match &mut message.0 {
+                Content::Payment(it) => it.original = labels(false),
+                // Past retention, only an offer's id and reference are left.
+                Content::Outcome(it) => {
+                    let bare = || Labels::of(Some(it.id), None, it.transfer.reference.as_deref());
+                    it.labels = labels(it.is_incoming).unwrap_or_else(bare);
+                }
+                Content::Notice(it, original) => *original = labels(it.notice.payer != member),
+                Content::Close(_) => {}
+            }
         }
+        Ok(())
     }
 
     /// The outcome of a payment that the member has sent with an id. An offer that was made has none yet.
@@ -80,14 +108,12 @@ impl Inbox {
             return Ok(None);
         };
         let (operation, returned) = (&sent.request.operation, sent.request.operation.as_return());
-        let transfer = match operation.inner() {
-            Operation::Transfer(transfer) | Operation::Offer { transfer, .. } => transfer,
-            Operation::Return(it) => &it.transfer,
-            _ => return Ok(None),
-        };
-        // A transfer of nothing is a claim.
-        let Some(id) = operation.payment_id().filter(|_| transfer.amount.0 > 0) else {
-            return Ok(None);
+        let Some((id, transfer)) = told_transfer(operation) else { return Ok(None) };
+        let (code, status) = match sent.outcome {
+            types::Outcome::Refused(why) => ("refused", Status::Refused(place, why)),
+            _ if matches!(operation.inner(), Operation::Offer { .. }) => return Ok(None),
+            _ if returned.is_some() => ("returned", Status::Settled(place)),
+            _ => ("settled", Status::Settled(place)),
         };
         let currency = match operation.stated_currency() {
             Some(stated) => stated,
@@ -99,21 +125,7 @@ impl Inbox {
         };
         let labels = match returned {
             Some(_) => Labels::of_return(operation.details()),
-            None => Labels::of(id, operation.details(), transfer.reference.as_deref()),
-        };
-        let (code, status) = match sent.outcome {
-            types::Outcome::Refused(why) => ("refused", Status::Refused(place, why)),
-            _ if matches!(operation.inner(), Operation::Offer { .. }) => {
-                let key = Key {
-                    is_incoming: false,
-                    ..Key::incoming(self.client.timeline(), sent.member, id)
-                };
-                self.offers
-                    .add(key, Offer { amount: transfer.amount, currency, reference: None, labels });
-                return Ok(None);
-            }
-            _ if returned.is_some() => ("returned", Status::Settled(place)),
-            _ => ("settled", Status::Settled(place)),
+            None => Labels::of(Some(id), operation.details(), transfer.reference.as_deref()),
         };
         Ok(Some(Outcome {
             place,
@@ -128,74 +140,55 @@ impl Inbox {
             currency,
             returns: returned.map(|it| it.of),
             labels,
+            is_end: false,
         }))
     }
 
-    async fn ends(&self, events: &[FeedEvent]) -> Result<Vec<Outcome>, Error> {
-        let (member, timeline) = (self.client.identity().member, self.client.timeline());
-        let (mut ends, mut unknown) = (Vec::new(), Vec::new());
-        for &FeedEvent { place, time, ref event, .. } in events {
-            let EventKind::OfferEnded(id, end) = event.kind else { continue };
-            for (party, is_incoming) in [(event.payee, true), (event.payer, false)] {
-                if party != member {
-                    continue;
-                }
-                let known = self
-                    .offers
-                    .end(Key { is_incoming, ..Key::incoming(timeline, event.payer, id) });
-                unknown.extend(known.is_none().then_some(ends.len()));
-                ends.push(Outcome {
-                    place,
-                    time,
-                    is_incoming,
-                    code: event.kind.code(),
-                    status: Status::of_end(end, place),
-                    id,
-                    payer: event.payer,
-                    payee: Some(event.payee),
-                    transfer: event.payment().transfer,
-                    currency: event.currency,
-                    returns: None,
-                    labels: known.map(|it| it.labels.clone()).unwrap_or_default(),
-                });
-            }
-        }
-        let searches = stream::iter(&unknown).map(|at| Box::pin(self.find_labels(&ends[*at])));
-        let found: Vec<_> = searches.buffered(SEARCHES_MAX).try_collect().await?;
-        unknown.into_iter().zip(found).for_each(|(at, labels)| ends[at].labels = labels);
-        Ok(ends)
-    }
-
-    /// The labels of an offer from before the reader's cursor. Past retention, only its id and reference are left.
-    async fn find_labels(&self, end: &Outcome) -> Result<Labels, Error> {
-        let search = PaymentSearch::by_id(end.id).sent_by(end.payer);
-        let found =
-            match self.client.find_payments(&search, Freshness::AtLeast(end.place.height)).await {
-                Err(Error::TooOld) => Default::default(),
-                found => found?,
-            };
-        let reference = end.transfer.reference.as_deref();
-        if end.is_incoming {
-            let offered =
-                found.events.iter().find(|it| matches!(it.event.kind, EventKind::Offered { .. }));
-            let labels = Labels::of(end.id, offered.and_then(|it| it.details.as_ref()), reference);
-            let message_id = offered.map(|it| super::incoming::message_name(it.place, 0, it.time));
-            return Ok(Labels { message_id, ..labels });
-        }
-        let mut sent =
-            found.entries.iter().filter_map(|it| Some(&it.sent.as_ref()?.request.operation));
-        let offer = sent.find(|it| it.payment_id() == Some(end.id));
-        Ok(Labels::of(end.id, offer.and_then(Operation::details), reference))
+    /// The end of an offer. A member that has offered to itself is told twice.
+    fn ends(&self, told: &FeedEvent) -> impl Iterator<Item = Outcome> {
+        let (&FeedEvent { place, time, ref event, .. }, member) =
+            (told, self.client.identity().member);
+        let parties = [(event.payee, true), (event.payer, false)].into_iter();
+        parties.filter(move |(party, _)| *party == member).filter_map(move |(_, is_incoming)| {
+            let EventKind::OfferEnded(id, end) = event.kind else { return None };
+            Some(Outcome {
+                place,
+                time,
+                is_incoming,
+                code: event.kind.code(),
+                status: Status::of_end(end, place),
+                id,
+                payer: event.payer,
+                payee: Some(event.payee),
+                transfer: event.payment().transfer,
+                currency: event.currency,
+                returns: None,
+                labels: Labels::default(),
+                is_end: true,
+            })
+        })
     }
 }
 
 impl Message {
+    /// The earlier payment that it is about, if it gives that payment's names.
+    fn original(&self) -> Option<Name> {
+        match &self.0 {
+            Content::Payment(it) => it.returns.map(|of| (it.payee, of.payment_id)),
+            Content::Outcome(it) => it.is_end.then_some((it.payer, it.id)),
+            Content::Notice(FeedNotice { notice, .. }, _) => {
+                notice::has_message(notice.kind).then_some((notice.payer, notice.payment_id))
+            }
+            Content::Close(_) => None,
+        }
+    }
+
     /// Where it stands in the log. Several may share a place.
     pub fn place(&self) -> Place {
         match &self.0 {
             Content::Payment(it) => it.place,
             Content::Outcome(it) => it.place,
-            Content::Notice(it) => it.place,
+            Content::Notice(it, _) => it.place,
             // It follows all else of its block.
             Content::Close(it) => Place { height: it.height, index: u32::MAX },
         }
@@ -214,7 +207,7 @@ impl Message {
         match &self.0 {
             Content::Payment(it) => it.time,
             Content::Outcome(it) => it.time,
-            Content::Notice(it) => it.time,
+            Content::Notice(it, _) => it.time,
             Content::Close(it) => it.time,
         }
     }
@@ -224,7 +217,7 @@ impl Message {
         match &self.0 {
             Content::Payment(it) => ["incoming", it.code()],
             Content::Outcome(it) => [if it.is_incoming { "incoming" } else { "outgoing" }, it.code],
-            Content::Notice(it) => [
+            Content::Notice(it, _) => [
                 if it.notice.payer == it.from { "incoming" } else { "outgoing" },
                 it.notice.kind.code(),
             ],
@@ -239,7 +232,9 @@ impl Message {
         match &self.0 {
             Content::Payment(it) => it.write_as((&mut text, Layout::Compact), directory),
             Content::Outcome(it) => it.write((&mut text, Layout::Compact)),
-            Content::Notice(it) => notice::write(it, (&mut text, Layout::Compact), directory),
+            Content::Notice(it, original) => {
+                notice::write(it, original.as_ref(), (&mut text, Layout::Compact), directory)
+            }
             Content::Close(_) => Err(io::Error::other("ISO 20022 has no message for it here")),
         }?;
         let mut start = 0;
@@ -255,6 +250,15 @@ impl Message {
 
     /// Likewise as JSON, which can express all.
     pub fn write_json(&self, out: &mut Vec<u8>, directory: &Directory) {
-        serde_json::to_writer(out, &json::message(self, directory)).expect("it writes to memory");
+        let start = out.len();
+        serde_json::to_writer(&mut *out, &json::message(self, directory))
+            .expect("it writes to memory");
+        // JSON allows these line ends within a string, but some readers of lines split there.
+        if !out[start..].is_ascii() {
+            let text = String::from_utf8(out.split_off(start)).expect("JSON is text");
+            let escape =
+                |text: String, end: char| text.replace(end, &format!("\\u{:04x}", u32::from(end)));
+            out.extend(['\u{85}', '\u{2028}', '\u{2029}'].into_iter().fold(text, escape).bytes());
+        }
     }
 }

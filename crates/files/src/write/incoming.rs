@@ -20,7 +20,10 @@ use super::{
     draft::{self, Draft},
     xml::{Layout, Xml, identifier, time, uetr, unhyphenated},
 };
-use crate::{Directory, ids};
+use crate::{
+    Directory,
+    labels::{Labels, label},
+};
 
 pub(super) const UNKNOWN: &str = "NOTPROVIDED";
 
@@ -64,35 +67,25 @@ pub struct Incoming {
     pub lifetime_ms: Option<u32>,
     pub returns: Option<ReturnOf>,
     pub details: Option<Details>,
+    /// If it is a return of a payment that is retained, the labels of that payment.
+    pub(super) original: Option<Labels>,
 }
 
 impl Incoming {
     /// Those in a part of the member's feed, in their order. An accepted offer is not told a second time.
-    pub async fn among(
-        client: &Client,
-        entries: Vec<FeedEntry>,
-        events: Vec<FeedEvent>,
-    ) -> std::result::Result<Vec<Self>, Error> {
-        Self::among_with(client, &mut Currencies::default(), &entries, &events).await
-    }
-
-    pub(super) async fn among_with(
+    pub(super) async fn among(
         client: &Client,
         currencies: &mut Currencies,
         entries: &[FeedEntry],
         events: &[FeedEvent],
     ) -> std::result::Result<Vec<Self>, Error> {
         let payee = client.identity().member;
-        let is_acceptance = |entry: &FeedEntry| {
-            entry
-                .sent
-                .as_ref()
-                .is_some_and(|it| matches!(it.request.operation, Operation::Accept { .. }))
+        // Money that the member moves between its own accounts comes in only if it is also told as going out.
+        let is_told = |entry: &&FeedEntry| {
+            entry.sent.as_ref().is_none_or(|it| told_transfer(&it.request.operation).is_some())
         };
         let mut all = Vec::new();
-        for &FeedEntry { place, time, ref received, .. } in
-            entries.iter().filter(|it| !is_acceptance(it))
-        {
+        for &FeedEntry { place, time, ref received, .. } in entries.iter().filter(is_told) {
             for credit in received {
                 let Some(from) = credit.from else { continue };
                 let currency = currencies.of(client, credit.to).await?;
@@ -109,6 +102,7 @@ impl Incoming {
                     lifetime_ms: None,
                     returns: credit.returns,
                     details: credit.details.clone(),
+                    original: None,
                 });
             }
         }
@@ -128,6 +122,7 @@ impl Incoming {
                     lifetime_ms: Some(lifetime_ms),
                     returns: None,
                     details: details.clone(),
+                    original: None,
                 });
             }
         }
@@ -161,7 +156,7 @@ impl Incoming {
         draft.take(&["PmtInfId"]);
         let (kind, mut placed) = match self.returns {
             None => ("Transfer", self.transfer(&mut draft, directory)),
-            Some(of) => ("Return", self.payment_return(&mut draft, of)),
+            Some(of) => ("Return", self.payment_return(&mut draft, of, directory)),
         };
         let settled =
             self.lifetime_ms.is_none().then(|| json!({ "CdtDtTm": format!("{recorded:.3}") }));
@@ -193,16 +188,16 @@ impl Incoming {
 
     fn transfer(&self, draft: &mut Draft<'_>, directory: &Directory) -> Value {
         let Transfer { from, to, amount, ref reference } = self.transfer;
-        let [transaction, uetr] = name(draft, [&["PmtId", "TxId"], &["PmtId", "UETR"]], self.id);
-        let stated = draft.take_valid(&["PmtId", "EndToEndId"], "35");
-        let reference =
-            reference.as_deref().filter(|it| stated.as_ref().is_none_or(|stated| stated != it));
-        let end_to_end = stated.or_else(|| Some(identifier(reference?)?.into()));
+        let names = Labels::of(self.id, self.details.as_ref(), reference.as_deref()).names;
+        let reference = reference
+            .as_deref()
+            .filter(|it| draft.lacks(&["PmtId", "EndToEndId"]) || label(it) != names.end_to_end);
+        let end_to_end = draft.relabel(&["PmtId", "EndToEndId"], names.end_to_end);
         let ids = json!({
-            "InstrId": draft.take(&["PmtId", "InstrId"]),
-            "EndToEndId": end_to_end.unwrap_or(UNKNOWN.into()),
-            "TxId": transaction,
-            "UETR": uetr,
+            "InstrId": draft.relabel(&["PmtId", "InstrId"], names.instruction),
+            "EndToEndId": if end_to_end.is_null() { UNKNOWN.into() } else { end_to_end },
+            "TxId": draft.relabel(&["PmtId", "TxId"], names.transaction),
+            "UETR": draft.overrule(&["PmtId", "UETR"], self.id.and_then(uetr).into()),
             "ClrSysRef": draft.overrule(&["PmtId", "ClrSysRef"], self.clearing_reference()),
         });
         let mut placed = json!({ "PmtId": ids });
@@ -212,10 +207,19 @@ impl Incoming {
         {
             let [agent, own, of_agent] = ["Agt", "Acct", "AgtAcct"].map(|it| format!("{role}{it}"));
             let stated = [draft.take(&[&agent]), draft.take(&[&own])];
-            let [stated_agent, stated_own] = draft.party(stated, (member, account), directory);
+            let names_account = !stated[1].is_null();
+            let [mut stated_agent, stated_own] = draft.party(stated, (member, account), directory);
+            if let Some(payer) = member.filter(|_| role == "Dbtr") {
+                stated_agent = stated_agent.map(|it| draft.leading_to(it, payer, directory));
+            }
             let unknown = || json!({ "FinInstnId": { "Othr": { "Id": UNKNOWN } } });
             placed[&agent] = stated_agent.or(member.map(draft::agent)).unwrap_or_else(unknown);
-            placed[&own] = stated_own.unwrap_or_else(|| draft::account(account, directory));
+            placed[&own] = match stated_own {
+                Some(own) => own,
+                // Any account in place of a false one would be taken for the customer's.
+                None if names_account => Value::Null,
+                None => draft::account(account, directory),
+            };
             placed[&of_agent] = draft.overrule(&[&of_agent], draft::numbered_account(account));
         }
         for (name, kind, otherwise) in [
@@ -229,20 +233,19 @@ impl Incoming {
         placed
     }
 
-    fn payment_return(&self, draft: &mut Draft<'_>, of: ReturnOf) -> Value {
-        let [transaction, uetr] =
-            name(draft, [&["OrgnlTxId"], &["OrgnlUETR"]], Some(of.payment_id));
+    fn payment_return(&self, draft: &mut Draft<'_>, of: ReturnOf, directory: &Directory) -> Value {
+        let mut placed = draft.original(of.payment_id, self.original.as_ref());
         let amount = draft::amount(self.transfer.amount, self.currency);
         let reference = self.transfer.reference.as_deref().and_then(identifier);
         let own = draft.take_valid(&["RtrId"], "35").or(reference.map(Value::from));
-        json!({
-            "RtrId": own.or(self.id.map(|it| unhyphenated(it).into())),
-            "OrgnlTxId": transaction,
-            "OrgnlUETR": uetr,
-            "RtrdIntrBkSttlmAmt": draft.overrule(&["RtrdIntrBkSttlmAmt"], amount),
-            "ClrSysRef": draft.overrule(&["ClrSysRef"], self.clearing_reference()),
-            "RtrRsnInf": draft.reason(of),
-        })
+        placed["RtrId"] = own.or(self.id.map(|it| unhyphenated(it).into())).into();
+        placed["RtrdIntrBkSttlmAmt"] = draft.overrule(&["RtrdIntrBkSttlmAmt"], amount);
+        placed["ClrSysRef"] = draft.overrule(&["ClrSysRef"], self.clearing_reference());
+        placed["RtrRsnInf"] = draft.reason(of);
+        for path in [["OrgnlTxRef", "DbtrAgt"], ["RtrChain", "CdtrAgt"]] {
+            draft.correct_payer(path, self.payee, directory);
+        }
+        placed
     }
 
     fn clearing_reference(&self) -> Value {
@@ -254,27 +257,13 @@ pub(super) fn message_name(place: Place, part: impl Display, time: Timestamp) ->
     format!("{}-{}-{part}-{:08x}", place.height, place.index, time.0 as u32)
 }
 
-/// The `TxId` and the UETR. An answer or a return that repeats them must lead to the payment `id`, and to no other.
-pub(super) fn name(
-    draft: &mut Draft<'_>,
-    [transaction, unique]: [&[&str]; 2],
-    id: Option<PaymentId>,
-) -> [Value; 2] {
-    let unique = draft.overrule(unique, id.and_then(uetr).into());
-    let stated = draft.take(transaction);
-    match id.and_then(|id| transaction_id_instead(&stated, id)) {
-        Some(instead) => {
-            draft.note_loss(!stated.is_null() && stated != UNKNOWN);
-            [instead.into(), unique]
-        }
-        None => [stated, unique],
-    }
-}
-
-/// The `TxId` that leads to the payment `id`, if that is no UETR and the `stated` one does not.
-pub(super) fn transaction_id_instead(stated: &Value, id: PaymentId) -> Option<String> {
-    let leads_to_it = || {
-        stated.as_str().and_then(identifier).is_some_and(|it| ids::of_transaction(&it) == Some(id))
+/// The id and the transfer of a request of the member's own, if its stream tells how that ends.
+pub(super) fn told_transfer(operation: &Operation) -> Option<(PaymentId, &Transfer)> {
+    let transfer = match operation.inner() {
+        Operation::Transfer(transfer) | Operation::Offer { transfer, .. } => transfer,
+        Operation::Return(it) => &it.transfer,
+        _ => return None,
     };
-    (uetr(id).is_none() && !leads_to_it()).then(|| unhyphenated(id))
+    // A transfer of nothing is a claim.
+    operation.payment_id().filter(|_| transfer.amount.0 > 0).map(|id| (id, transfer))
 }

@@ -5,7 +5,7 @@ use kestrel_types::{Currency, MemberId, PaymentId, ReturnOf, Transfer};
 use serde_json::{Map, Value, json};
 
 use super::{Incoming, Message, inbox::Content, notice, report::place, xml::time};
-use crate::{Directory, Status};
+use crate::{Directory, Status, labels::Labels};
 
 /// The members of an object, of which those that are null are left out.
 #[derive(Default)]
@@ -46,18 +46,19 @@ impl Fields {
         self.text("to", Some(transfer.to));
         self.set("amount", currency.format_amount(transfer.amount.0));
         self.text("currency", Some(currency));
-        self.set("reference", transfer.reference.as_deref());
+        // Few databases can store a NUL, and a hub that cannot store an event never gets past it.
+        self.set("reference", transfer.reference.as_ref().map(|it| it.replace('\0', r"\u0000")));
         self.text("payment", returns.map(|it| it.payment_id));
         self.text("reason", returns.map(|it| it.reason));
     }
 
-    fn notice(&mut self, told: &FeedNotice, directory: &Directory) {
+    fn notice(&mut self, told: &FeedNotice, original: Option<&Labels>, directory: &Directory) {
         self.text("id", Some(told.id));
         self.text("payment", Some(told.notice.payment_id));
         self.text("payer", Some(told.notice.payer));
         self.text("payee", told.notice.payee(told.from));
         self.text("reason", told.notice.reason);
-        let Ok(transaction) = notice::transaction(told, directory) else {
+        let Ok(transaction) = notice::transaction(told, original, directory) else {
             return self.set("details_hex", told.details.as_ref().map(|it| hex::encode(&**it)));
         };
         self.transaction(transaction);
@@ -78,6 +79,8 @@ impl Fields {
         let Ok(transaction) = payment.transaction(directory) else {
             return self.set("details_hex", payment.details.as_ref().map(|it| hex::encode(&**it)));
         };
+        let own_name = [&transaction["PmtId"]["TxId"], &transaction["RtrId"]];
+        self.set("transaction_id", own_name.into_iter().find_map(Value::as_str));
         if payment.returns.is_none() {
             self.set("debtor", party(&transaction, ["Dbtr", "DbtrAcct", "DbtrAgt"]));
             self.set("creditor", party(&transaction, ["Cdtr", "CdtrAcct", "CdtrAgt"]));
@@ -86,10 +89,11 @@ impl Fields {
     }
 }
 
-/// How the transaction with this id stands.
-pub fn json_status(id: PaymentId, status: &Status) -> Value {
+/// How the transaction with this id stands. The answer to a request for a status names the `payer`.
+pub fn json_status(id: PaymentId, payer: Option<MemberId>, status: &Status) -> Value {
     let mut fields = Fields::default();
     fields.text("id", Some(id));
+    fields.text("payer", payer);
     fields.set("status", status.code());
     fields.set("place", status.place().map(place));
     fields.reason(status);
@@ -122,7 +126,7 @@ pub(super) fn message(message: &Message, directory: &Directory) -> Value {
             fields.set("transaction_id", it.labels.names.transaction.as_deref());
             fields.reason(&it.status);
         }
-        Content::Notice(it) => fields.notice(it, directory),
+        Content::Notice(it, original) => fields.notice(it, original.as_ref(), directory),
         Content::Close(it) => {
             fields.text("date", Some(it.date));
             fields.text("number", Some(it.number));

@@ -5,6 +5,7 @@ mod inbox;
 mod incoming;
 mod json;
 mod notice;
+mod originals;
 mod outcome;
 mod report;
 mod schema;

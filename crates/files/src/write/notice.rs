@@ -1,6 +1,6 @@
 //! The message that tells a bank of a recall (camt.056), or of its refusal (camt.029).
 //!
-//! The two members, the payment and the reason are the ledger's. All else is the sender's word.
+//! The two members, the payment with its names, and the reason are the ledger's. All else is the sender's word.
 
 use std::io::{Error, Result, Write};
 
@@ -10,18 +10,23 @@ use serde_json::{Value, json};
 
 use super::{
     draft::{self, Draft},
-    incoming::{self, message_name},
+    incoming::message_name,
     xml::{Layout, Xml, time, unhyphenated},
 };
-use crate::Directory;
+use crate::{Directory, labels::Labels};
+
+pub(super) fn has_message(kind: NoticeKind) -> bool {
+    matches!(kind, NoticeKind::Recall | NoticeKind::RecallRefusal)
+}
 
 /// Writes a camt.056.001.08 or a camt.029.001.09. The same notice always gives the same message.
 pub(super) fn write(
     told: &FeedNotice,
+    original: Option<&Labels>,
     out: (impl Write, Layout),
     directory: &Directory,
 ) -> Result<()> {
-    let mut transaction = transaction(told, directory)?;
+    let mut transaction = transaction(told, original, directory)?;
     // Only one of the two messages has it in its transaction.
     let rest = transaction.as_object_mut().and_then(|it| it.shift_remove("SplmtryData"));
     let assignment = json!({
@@ -45,7 +50,11 @@ pub(super) fn write(
 }
 
 /// The elements of its message's one transaction.
-pub(super) fn transaction(told: &FeedNotice, directory: &Directory) -> Result<Value> {
+pub(super) fn transaction(
+    told: &FeedNotice,
+    original: Option<&Labels>,
+    directory: &Directory,
+) -> Result<Value> {
     let (notice, mut draft) = (told.notice, Draft::of(told.details.as_ref()));
     let [kind, own, information] = match notice.kind {
         NoticeKind::Recall => ["Recall", "CxlId", "CxlRsnInf"],
@@ -53,9 +62,7 @@ pub(super) fn transaction(told: &FeedNotice, directory: &Directory) -> Result<Va
         other => return Err(Error::other(format!("ISO 20022 has no message for an {other} here"))),
     };
     draft.take(&["MsgId"]);
-    let [transaction, uetr] =
-        incoming::name(&mut draft, [&["OrgnlTxId"], &["OrgnlUETR"]], Some(notice.payment_id));
-    let mut placed = json!({ "OrgnlTxId": transaction, "OrgnlUETR": uetr });
+    let mut placed = draft.original(notice.payment_id, original);
     placed[own] = draft.take_valid(&[own], "35").unwrap_or_else(|| unhyphenated(told.id).into());
     placed[information] = draft.notice_reason(information, notice.reason);
     if notice.kind == NoticeKind::RecallRefusal {

@@ -2,16 +2,16 @@
 
 use std::io::{Result, Write};
 
-use kestrel_types::{Currency, Details, MemberId, PaymentId, Place, ReturnOf, Timestamp, Transfer};
+use kestrel_types::{Currency, MemberId, PaymentId, Place, ReturnOf, Timestamp, Transfer};
 use serde_json::{Value, json};
 
 use super::{
     draft::{self, Draft},
     incoming::{self, message_name},
     report,
-    xml::{Layout, Xml, identifier, time},
+    xml::{Layout, Xml, time},
 };
-use crate::{Names, Status, details::Ids, offers::Labels};
+use crate::{Status, labels::Labels};
 
 /// The end of an offer from or to the member, or the decision on its own transfer or return.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,31 +31,8 @@ pub(super) struct Outcome {
     pub(super) currency: Currency,
     pub(super) returns: Option<ReturnOf>,
     pub(super) labels: Labels,
-}
-
-impl Labels {
-    /// Those in a payment's details. An answer that repeats them leads to the payment `id`, and to no other.
-    pub(super) fn of(id: PaymentId, details: Option<&Details>, reference: Option<&str>) -> Self {
-        let Ids { message, payment, .. } = Ids::of(details);
-        let stated = text(&payment["TxId"]);
-        let names = Names {
-            instruction: text(&payment["InstrId"]),
-            end_to_end: text(&payment["EndToEndId"]).or_else(|| identifier(reference?)),
-            transaction: incoming::transaction_id_instead(&payment["TxId"], id).or(stated),
-        };
-        Self { message_id: text(&message), names }
-    }
-
-    /// Those of a return, whose `RtrId` stands as its `TxId`.
-    pub(super) fn of_return(details: Option<&Details>) -> Self {
-        let Ids { message, of_return, .. } = Ids::of(details);
-        let names = Names { transaction: text(&of_return), ..Names::default() };
-        Self { message_id: text(&message), names }
-    }
-}
-
-fn text(element: &Value) -> Option<String> {
-    identifier(element.as_str()?)
+    /// Whether it is the end of an offer.
+    pub(super) is_end: bool,
 }
 
 impl Outcome {

@@ -6,8 +6,11 @@ use jiff::Timestamp;
 use kestrel_api::inert_cell;
 use kestrel_types::{PaymentId, Place, Refusal};
 
-use super::xml::{ID_CHARS_MAX, Xml, printable, uetr, unhyphenated};
-use crate::{Names, PaymentFile, Status};
+use super::{
+    draft,
+    xml::{ID_CHARS_MAX, Xml, printable, uetr, unhyphenated},
+};
+use crate::{Names, PaymentFile, Sent, Status};
 
 const EXPLANATION_CHARS_MAX: usize = 105;
 
@@ -15,7 +18,7 @@ const EXPLANATION_CHARS_MAX: usize = 105;
 pub fn pacs_002(
     out: impl Write,
     file: &PaymentFile,
-    statuses: &[Status],
+    Sent { statuses, payers, .. }: &Sent,
     created: Timestamp,
 ) -> Result<()> {
     Xml::message(out, ["pacs.002.001.10", "FIToFIPmtStsRpt"], created, |xml| {
@@ -34,9 +37,13 @@ pub fn pacs_002(
                 .reduce(|all, one| if all == one { all } else { mixed });
             xml.identifier("GrpSts", common)
         })?;
-        let mut transactions = file.items.iter().zip(statuses);
-        transactions.try_for_each(|(item, status)| {
-            xml.within(&["TxInfAndSts"], |xml| transaction(xml, item.id, &item.names, status))
+        let mut transactions = file.items.iter().zip(statuses).enumerate();
+        transactions.try_for_each(|(at, (item, status))| {
+            xml.within(&["TxInfAndSts"], |xml| {
+                transaction(xml, item.id, &item.names, status)?;
+                let Some(&Some(payer)) = payers.get(at) else { return Ok(()) };
+                xml.within(&["OrgnlTxRef", "DbtrAgt"], |xml| xml.elements(&draft::agent(payer)))
+            })
         })
     })
 }

@@ -1,17 +1,24 @@
 //! An account's statement of one business day.
 
-use std::io::{Result, Write};
+use std::{
+    collections::HashMap,
+    io::{Result, Write},
+};
 
 use jiff::Timestamp;
 use kestrel_client::{Client, Entry, Freshness, Period, Statement};
-use kestrel_types::{AccountId, Amount, BusinessDate, Currency, Day, ReturnOf};
+use kestrel_types::{AccountId, Amount, BusinessDate, Currency, Day, PaymentId, ReturnOf};
 use serde_json::{Value, json};
 
 use super::{
-    draft::{self, Draft},
-    xml::{Xml, identifier, time, uetr, unhyphenated},
+    draft::{self, Draft, members_named},
+    originals::Originals,
+    xml::{Xml, time, uetr, unhyphenated},
 };
-use crate::Directory;
+use crate::{
+    Directory, Names,
+    labels::{Labels, label, transaction_id},
+};
 
 const DAY_US: u64 = 24 * 60 * 60 * 1_000_000;
 const PARTIES: [&str; 7] =
@@ -28,6 +35,8 @@ pub struct AccountDay {
     pub day: Day,
     /// Every page of its statement, as one.
     pub statement: Statement,
+    /// The names of the member's own payments that were returned to the account, as far as they are retained.
+    returned: HashMap<PaymentId, Names>,
 }
 
 impl AccountDay {
@@ -63,7 +72,13 @@ impl AccountDay {
             }
             (statement.closing_balance, statement.next) = (page.closing_balance, page.next);
         }
-        Ok(Self { account, day, statement })
+        let credits = statement.entries.iter().filter(|it| it.change.0 > 0);
+        let returned = credits.filter_map(|it| Some((owner, it.returns?.payment_id)));
+        let mut originals = Originals::new(client.clone(), Default::default());
+        let through = statement.entries.last().map(|it| it.place.height).unwrap_or_default();
+        let found = originals.find(returned, through).await?.into_iter();
+        let returned = found.map(|((_, id), it)| (id, it.labels.names.clone())).collect();
+        Ok(Self { account, day, statement, returned })
     }
 }
 
@@ -78,6 +93,7 @@ pub fn camt_053(
         account,
         day,
         statement: Statement { currency, opening_balance, closing_balance, .. },
+        ..
     } = of;
     draft::check_currency(*currency)?;
     let date = day.date.unwrap_or_else(|| unfinished_date(day)).to_string();
@@ -202,15 +218,14 @@ fn details(
     }
     draft.take(&["PmtTpInf", "SvcLvl"]);
     let reference = entry.reference.as_deref();
-    let end_to_end = draft.take_valid(&["PmtId", "EndToEndId"], "35");
+    let ([instruction, end_to_end, transaction, unique], id, names) = names(&draft, entry, of);
     let references = json!({
         "MsgId": draft.take(&["MsgId"]),
         "PmtInfId": draft.take(&["PmtInfId"]),
-        "InstrId": draft.take(&["PmtId", "InstrId"]),
-        "EndToEndId": end_to_end.or_else(|| Some(identifier(reference?)?.into())),
-        "UETR": draft.overrule(&["PmtId", "UETR"], entry.payment_id.and_then(uetr).into()),
-        // Only the details know it. The ledger has just the id that was made from it.
-        "TxId": draft.take(&["PmtId", "TxId"]),
+        "InstrId": draft.relabel(instruction, names.instruction),
+        "EndToEndId": draft.relabel(end_to_end, names.end_to_end),
+        "UETR": draft.overrule(unique, id.and_then(uetr).into()),
+        "TxId": draft.relabel(transaction, names.transaction),
         "ClrSysRef": format!("{}:{}", entry.place.height, entry.place.index),
         "Prtry": entry.payment_id.map(|id| json!({ "Tp": "PaymentId", "Ref": unhyphenated(id) })),
     });
@@ -218,6 +233,8 @@ fn details(
     let other = entry.counterparty.filter(|_| entry.details.is_some());
     let note = other.map(|it| format!("The other account in the ledger is {it}."));
     let remittance = draft.take_valid(&["RmtInf"], "Remittance");
+    let remittance =
+        remittance.or_else(|| draft.take_valid(&["OrgnlTxRef", "RmtInf"], "Remittance"));
     let placed = json!({
         "Refs": references,
         "Amt": draft::amount(Amount(entry.change.0.unsigned_abs()), currency),
@@ -234,6 +251,52 @@ fn details(
     draft.write(xml, "Entry", placed)
 }
 
+/// The payment that an entry is or gives back: where its details have its names, its id, and the names to write.
+/// Programs that reconcile statements match a return by the names of its payment.
+fn names(
+    draft: &Draft<'_>,
+    entry: &Entry,
+    of: &AccountDay,
+) -> ([&'static [&'static str]; 4], Option<PaymentId>, Names) {
+    let (paths, id): ([&[&str]; 4], _) = match entry.returns {
+        None => (
+            [
+                &["PmtId", "InstrId"],
+                &["PmtId", "EndToEndId"],
+                &["PmtId", "TxId"],
+                &["PmtId", "UETR"],
+            ],
+            entry.payment_id,
+        ),
+        Some(it) => (
+            [&["OrgnlInstrId"], &["OrgnlEndToEndId"], &["OrgnlTxId"], &["OrgnlUETR"]],
+            Some(it.payment_id),
+        ),
+    };
+    let (is_credit, stated) =
+        (entry.change.0 > 0, |path| draft.peek(path).as_str().and_then(label));
+    let returned =
+        entry.returns.filter(|_| is_credit).and_then(|it| of.returned.get(&it.payment_id));
+    let mut names = match (returned, entry.returns) {
+        (Some(names), _) => names.clone(),
+        (None, None) => Labels::of(id, entry.details.as_ref(), entry.reference.as_deref()).names,
+        (None, Some(_)) => Names {
+            instruction: stated(paths[0]),
+            end_to_end: stated(paths[1]).or_else(|| label(entry.reference.as_deref()?)),
+            transaction: transaction_id(draft.peek(paths[2]), id),
+        },
+    };
+    match id {
+        // `Prtry` has a payment's own id.
+        Some(id) if entry.returns.is_none() && names.transaction != stated(paths[2]) => {
+            names.transaction.take_if(|it| *it == unhyphenated(id));
+        }
+        None if !is_credit => names.transaction = stated(paths[2]),
+        _ => {}
+    }
+    (paths, id, names)
+}
+
 /// The parties and the agents of an entry of the account `own`.
 fn parties(
     draft: &mut Draft<'_>,
@@ -241,9 +304,15 @@ fn parties(
     own: AccountId,
     directory: &Directory,
 ) -> (Value, Value) {
+    let has_chain = !draft.lacks(&["RtrChain"]);
     let mut related = |names: &[&str]| {
-        let mut take = |name| match entry.returns {
-            Some(_) => draft.take(&["RtrChain", name]),
+        let mut take = |name: &str| match entry.returns {
+            Some(_) if has_chain => draft.take(&["RtrChain", name]),
+            // A return's creditor is its payment's debtor.
+            Some(_) if name.contains("Cdtr") => {
+                draft.take(&["OrgnlTxRef", &name.replace("Cdtr", "Dbtr")])
+            }
+            Some(_) => draft.take(&["OrgnlTxRef", &name.replace("Dbtr", "Cdtr")]),
             None => draft.take(&[name]),
         };
         Value::from_iter(names.iter().map(|name| (*name, take(name))))
@@ -255,11 +324,22 @@ fn parties(
         let Some(account) = account else { continue };
         let (agent, number) =
             (&mut agents[format!("{role}Agt")], &mut parties[format!("{role}Acct")]);
-        let [stated_agent, stated] =
+        let names_account = !number.is_null();
+        let [mut stated_agent, stated] =
             draft.party([agent.take(), number.take()], (None, account), directory);
+        // An entry does not name its payer, and a return that repeats a false one would undo that member's payment.
+        let can_be_returned = entry.payment_id.is_some() && entry.returns.is_none();
+        if can_be_returned
+            && entry.change.0 > 0
+            && role == "Dbtr"
+            && directory.holder(account).is_none()
+        {
+            let unproven = stated_agent.take_if(|it| members_named(it, directory).next().is_some());
+            draft.note_loss(unproven.is_some());
+        }
         *agent = stated_agent.into();
-        *number =
-            stated.or((role == other_role).then(|| draft::account(account, directory))).into();
+        let by_ledger = role == other_role && !names_account;
+        *number = stated.or(by_ledger.then(|| draft::account(account, directory))).into();
     }
     let unless_empty = |it: Value| {
         let is_empty = it.as_object().is_some_and(|it| it.values().all(Value::is_null));

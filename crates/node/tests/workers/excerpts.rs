@@ -55,7 +55,8 @@ fn an_excerpt_shows_what_the_whole_block_does() {
             let references = references.filter_map(|it| it.reference.as_deref());
             for name in ids.map(PaymentName::Id).chain(references.map(PaymentName::Reference)) {
                 for &reader in &members {
-                    let query = PaymentQuery { reader, name, payer: None, from };
+                    let query =
+                        PaymentQuery { reader, name, payer: None, from, with_notices: true };
                     let page = skimming.find_payments(query).unwrap();
                     assert_eq!(page, decoding.find_payments(query).unwrap());
                     found += page.entries.len() + page.events.len();

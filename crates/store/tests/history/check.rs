@@ -64,6 +64,7 @@ fn payment(
         name: PaymentName::Id(id),
         payer: None,
         from: Place::default(),
+        with_notices: true,
     };
     let found = history.find_payments(query)?.entries;
     assert_eq!(found.first().map(|it| it.place), is_retained.then_some(attempt.place));

@@ -43,11 +43,12 @@ pub(in crate::history) struct Mention<'a> {
     pub(in crate::history) transfers: &'a [Transfer],
     /// The reference of an issue or a withdrawal, which has no transfer.
     pub(in crate::history) funding_reference: Option<&'a str>,
+    pub(in crate::history) is_notice: bool,
 }
 
 impl<'a> Mention<'a> {
     fn by_id_alone(index: u32, payer: MemberId, id: PaymentId) -> Self {
-        Self { index, payer, id, transfers: &[], funding_reference: None }
+        Self { index, payer, id, transfers: &[], funding_reference: None, is_notice: false }
     }
 
     pub(in crate::history) fn names(&self) -> impl Iterator<Item = PaymentName<'a>> + use<'a> {
@@ -66,18 +67,20 @@ pub(in crate::history) fn ids_of<'a>(executed: &'a Executed, mut note: impl FnMu
             if let Some(id) = request.operation.payment_id()
                 && matches!(executed.effects[index as usize], Effect::Recorded(_))
             {
+                let is_notice = request.operation.as_notice().is_some();
                 note(Mention {
                     index,
                     payer: batch.client.member,
                     id,
                     transfers: request.operation.transfers(),
                     funding_reference: funding_reference(&request.operation),
+                    is_notice,
                 });
                 // A payment's id finds its returns and its notices too.
                 if let Some((payer, id)) = request.operation.earlier_payment()
                     && executed.effects[index as usize] == Effect::Recorded(Outcome::Settled)
                 {
-                    note(Mention::by_id_alone(index, payer, id));
+                    note(Mention { is_notice, ..Mention::by_id_alone(index, payer, id) });
                 }
             }
             index += 1;

@@ -46,6 +46,8 @@ pub struct PaymentQuery<'a> {
     pub payer: Option<MemberId>,
     /// The first place to include.
     pub from: Place,
+    /// Whether it wants the notices about them, and those that have the id as their own.
+    pub with_notices: bool,
 }
 
 impl<D: Disk> Finder<'_, D> {
@@ -304,7 +306,7 @@ impl<D: Disk> HistoryReader<D> {
 
     /// One page of the places that are about these payments, in the order of the log.
     pub fn find_payments(&self, query: PaymentQuery<'_>) -> Result<Feed, Unavailable> {
-        let PaymentQuery { reader, name, payer, from } = query;
+        let PaymentQuery { reader, name, payer, from, with_notices } = query;
         let key = keys_of(&[(payer.unwrap_or_default(), name)])[0];
         let postings = if payer.is_some() { postings_of(key) } else { postings_of_any_payer(key) };
         let (mut visit, newest) = (self.visit(), self.newest());
@@ -336,7 +338,10 @@ impl<D: Disk> HistoryReader<D> {
                             })
                     }
                 };
-                if is_named && payer.is_none_or(|payer| payer == it.payer) {
+                if is_named
+                    && payer.is_none_or(|payer| payer == it.payer)
+                    && (with_notices || !it.is_notice)
+                {
                     let member = if reader == MemberId::OPERATOR { it.payer } else { reader };
                     found.push((decoded.place(it.index), it.index, member));
                 }
