@@ -146,7 +146,7 @@ pub(super) async fn answer(
 
 impl Original {
     /// Fails unless this is what a message about the payment may say of it.
-    pub(super) fn check(&self, known: &Known) -> Result<(), Error> {
+    pub(crate) fn check(&self, known: &Known) -> Result<(), Error> {
         self.check_legs(&known.legs, known)
     }
 

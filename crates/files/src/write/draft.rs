@@ -7,14 +7,15 @@ use serde_json::{Value, json};
 
 use super::{
     incoming::UNKNOWN,
+    originals::Earlier,
     schema::Fitter,
     xml::{Xml, printable, uetr},
 };
 use crate::{
-    Directory, Names,
+    Directory, Names, Original,
     details::{self, Elements},
     directory::{MEMBER_SCHEME, Party},
-    labels::{Labels, label, transaction_id},
+    labels::{label, transaction_id},
 };
 
 /// What is left of a payment's details to be placed.
@@ -81,12 +82,21 @@ impl<'a> Draft<'a> {
         path[1..].iter().fold(first, |parent, name| &parent[name])
     }
 
-    /// The elements by which a return or a notice names the payment `id`. With its `labels` they are those that the
+    /// The elements by which a return or a notice names the payment `id`. With that payment they are those that the
     /// reader knows. Without, they are the sender's word, less any `TxId` of another payment, and less the message,
     /// since the two banks know different ones.
-    pub(super) fn original(&mut self, id: PaymentId, labels: Option<&Labels>) -> Value {
+    pub(super) fn original(&mut self, id: PaymentId, earlier: Option<&Earlier>) -> Value {
         self.take(&["OrgnlGrpInf"]);
-        let names = labels.map(|it| it.names.clone()).unwrap_or_else(|| {
+        if let Some(Earlier { known, .. }) = earlier {
+            for path in [&["OrgnlIntrBkSttlmAmt"][..], &["OrgnlTxRef", "IntrBkSttlmAmt"]] {
+                let is_true =
+                    |money| Original { money: Some(money), reference: None }.check(known).is_ok();
+                if !self.lacks(path) && !money(self.peek(path)).is_some_and(is_true) {
+                    self.overrule(path, Value::Null);
+                }
+            }
+        }
+        let names = earlier.map(|it| it.known.labels.names.clone()).unwrap_or_else(|| {
             let stated = |name| self.peek(&[name]).as_str().and_then(label);
             Names {
                 instruction: stated("OrgnlInstrId"),
@@ -96,7 +106,7 @@ impl<'a> Draft<'a> {
         });
         let group = |id| json!({ "OrgnlMsgId": id, "OrgnlMsgNmId": "pacs.008" });
         json!({
-            "OrgnlGrpInf": labels.and_then(|it| it.message_id.as_ref()).map(group),
+            "OrgnlGrpInf": earlier.and_then(|it| it.message_id.as_ref()).map(group),
             "OrgnlInstrId": self.relabel(&["OrgnlInstrId"], names.instruction),
             "OrgnlEndToEndId": self.relabel(&["OrgnlEndToEndId"], names.end_to_end),
             "OrgnlTxId": self.relabel(&["OrgnlTxId"], names.transaction),
@@ -278,6 +288,11 @@ fn account_named(
     let resolved = resolve(bic).or_else(|| iban.and_then(|_| resolve(None)))?;
     let is_named = !resolved.is_pooled || resolved.name == resolved.account.to_string();
     is_named.then_some(resolved.account)
+}
+
+fn money(stated: &Value) -> Option<(Amount, Currency)> {
+    let currency = Currency::from_iso_4217(stated["@Ccy"].as_str()?)?;
+    Some((currency.parse_amount(stated["#text"].as_str()?).ok()?, currency))
 }
 
 pub(super) fn amount(amount: Amount, currency: Currency) -> Value {

@@ -9,7 +9,7 @@ use super::{
     Incoming,
     incoming::{Currencies, told_transfer},
     json, notice,
-    originals::{Name, Originals},
+    originals::{Earlier, Name, Originals},
     outcome::Outcome,
     xml::Layout,
 };
@@ -30,8 +30,8 @@ pub struct Message(pub(super) Content);
 pub(super) enum Content {
     Payment(Incoming),
     Outcome(Outcome),
-    /// With the labels of its payment, if that is retained.
-    Notice(FeedNotice, Option<Labels>),
+    /// With its payment, if that is retained.
+    Notice(FeedNotice, Option<Earlier>),
     Close(DayClose),
 }
 
@@ -87,15 +87,15 @@ impl Inbox {
         let member = self.client.identity().member;
         for message in all {
             let Some(name) = message.original() else { continue };
-            let labels = |is_payee| Some(found.get(&name)?.labels_for(is_payee));
+            let earlier = |is_payee| Some(Earlier::new(found.get(&name)?, is_payee));
             match &mut message.0 {
-                Content::Payment(it) => it.original = labels(false),
+                Content::Payment(it) => it.original = earlier(false),
                 // Past retention, only an offer's id and reference are left.
                 Content::Outcome(it) => {
                     let bare = || Labels::of(Some(it.id), None, it.transfer.reference.as_deref());
-                    it.labels = labels(it.is_incoming).unwrap_or_else(bare);
+                    it.labels = earlier(it.is_incoming).map_or_else(bare, Earlier::labels);
                 }
-                Content::Notice(it, original) => *original = labels(it.notice.payer != member),
+                Content::Notice(it, original) => *original = earlier(it.notice.payer != member),
                 Content::Close(_) => {}
             }
         }

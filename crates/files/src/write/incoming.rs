@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 
 use super::{
     draft::{self, Draft},
+    originals::Earlier,
     xml::{Layout, Xml, identifier, time, uetr, unhyphenated},
 };
 use crate::{
@@ -67,8 +68,8 @@ pub struct Incoming {
     pub lifetime_ms: Option<u32>,
     pub returns: Option<ReturnOf>,
     pub details: Option<Details>,
-    /// If it is a return of a payment that is retained, the labels of that payment.
-    pub(super) original: Option<Labels>,
+    /// If it is a return of a payment that is retained, that payment.
+    pub(super) original: Option<Earlier>,
 }
 
 impl Incoming {

@@ -4,8 +4,10 @@ use kestrel_client::FeedNotice;
 use kestrel_types::{Currency, MemberId, PaymentId, ReturnOf, Transfer};
 use serde_json::{Map, Value, json};
 
-use super::{Incoming, Message, inbox::Content, notice, report::place, xml::time};
-use crate::{Directory, Status, labels::Labels};
+use super::{
+    Incoming, Message, inbox::Content, notice, originals::Earlier, report::place, xml::time,
+};
+use crate::{Directory, Status};
 
 /// The members of an object, of which those that are null are left out.
 #[derive(Default)]
@@ -52,7 +54,7 @@ impl Fields {
         self.text("reason", returns.map(|it| it.reason));
     }
 
-    fn notice(&mut self, told: &FeedNotice, original: Option<&Labels>, directory: &Directory) {
+    fn notice(&mut self, told: &FeedNotice, original: Option<&Earlier>, directory: &Directory) {
         self.text("id", Some(told.id));
         self.text("payment", Some(told.notice.payment_id));
         self.text("payer", Some(told.notice.payer));

@@ -11,9 +11,10 @@ use serde_json::{Value, json};
 use super::{
     draft::{self, Draft},
     incoming::message_name,
+    originals::Earlier,
     xml::{Layout, Xml, time, unhyphenated},
 };
-use crate::{Directory, labels::Labels};
+use crate::Directory;
 
 pub(super) fn has_message(kind: NoticeKind) -> bool {
     matches!(kind, NoticeKind::Recall | NoticeKind::RecallRefusal)
@@ -22,7 +23,7 @@ pub(super) fn has_message(kind: NoticeKind) -> bool {
 /// Writes a camt.056.001.08 or a camt.029.001.09. The same notice always gives the same message.
 pub(super) fn write(
     told: &FeedNotice,
-    original: Option<&Labels>,
+    original: Option<&Earlier>,
     out: (impl Write, Layout),
     directory: &Directory,
 ) -> Result<()> {
@@ -52,7 +53,7 @@ pub(super) fn write(
 /// The elements of its message's one transaction.
 pub(super) fn transaction(
     told: &FeedNotice,
-    original: Option<&Labels>,
+    original: Option<&Earlier>,
     directory: &Directory,
 ) -> Result<Value> {
     let (notice, mut draft) = (told.notice, Draft::of(told.details.as_ref()));

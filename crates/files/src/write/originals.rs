@@ -33,6 +33,14 @@ const PAUSE_AFTER_LOSS: Duration = Duration::from_mins(10);
 /// A payment's payer and id.
 pub(super) type Name = (MemberId, PaymentId);
 
+/// The payment that a message is about, as its reader knows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Earlier {
+    pub(super) known: Arc<Known>,
+    /// That of the message by which the reader made it, or was told of it.
+    pub(super) message_id: Option<String>,
+}
+
 /// One reader's way to earlier payments.
 pub(super) struct Originals {
     client: Client,
@@ -162,13 +170,17 @@ impl Originals {
     }
 }
 
-impl Known {
-    /// Its labels for its payer, or for its payee, who was told of it in a message of the ledger's.
-    pub(super) fn labels_for(&self, is_payee: bool) -> Labels {
+impl Earlier {
+    /// For the payment's payer, or for its payee, who was told of it in a message of the ledger's.
+    pub(super) fn new(known: &Arc<Known>, is_payee: bool) -> Self {
         let message_id = match is_payee {
-            true => self.made.map(|(place, leg, time)| message_name(place, leg, time)),
-            false => self.labels.message_id.clone(),
+            true => known.made.map(|(place, leg, time)| message_name(place, leg, time)),
+            false => known.labels.message_id.clone(),
         };
-        Labels { message_id, names: self.labels.names.clone() }
+        Self { known: known.clone(), message_id }
+    }
+
+    pub(super) fn labels(self) -> Labels {
+        Labels { message_id: self.message_id, names: self.known.labels.names.clone() }
     }
 }
