@@ -82,7 +82,7 @@ class Connector:
         return self.ask("POST", f"/v1/messages?{query}", text.encode() if isinstance(text, str) else text)
 
     def events(self, query: str = "", **headers: str) -> Iterator[Event]:
-        """Those with no data too, whose kind is empty."""
+        """Those that only give the cursor too, whose kind is empty."""
         with self.open("GET", f"/v1/messages?{query}", **headers) as response:
             if response.status == 503:
                 raise ConnectionError(response.read())
@@ -92,7 +92,7 @@ class Connector:
                 if line == b"\n":
                     if fields.get("data", "").startswith("<"):
                         validate(fields["data"])
-                    yield Event(fields.get("event", ""), fields.get("data", ""), fields["id"])
+                    yield Event(fields.get("event", "").removeprefix("cursor"), fields.get("data", ""), fields["id"])
                     fields = {}
                 else:
                     name, _, value = line.decode(errors="replace").removesuffix("\n").partition(": ")

@@ -18,7 +18,7 @@ record Hub(HttpClient http, String url, String token) {
                 for (String line; (line = events.readLine()) != null; ) {
                     if (!line.isEmpty()) { event.put(line.split(": ", 2)[0], line.split(": ", 2)[1]); continue; }
                     var data = event.remove("data");
-                    if (data == null) continue;
+                    if (data == null || event.get("event").equals("cursor")) continue;
                     var answer = field(data, "to").equals("201") ? "\"accept\"" : "\"reject\", \"reason\": \"AC04\"";
                     if (event.get("event").equals("incoming.offered")) hub.ask("", "{\"type\": %s, \"id\": \"%s\", \"payer\": %s}"
                         .formatted(answer, field(data, "id"), field(data, "payer"))).close();
@@ -33,7 +33,7 @@ record Hub(HttpClient http, String url, String token) {
         var response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
         if (response.statusCode() == 200) return response.body();
         var why = new String(response.body().readAllBytes());
-        throw response.statusCode() == 503 ? new IOException(why) : new IllegalStateException(why);
+        throw response.statusCode() >= 502 ? new IOException(why) : new IllegalStateException(why);
     }
     static String field(String json, String name) {
         return Pattern.compile("\"" + name + "\":\"(.*?)\"").matcher(json).results().findFirst().map(it -> it.group(1)).orElse(""); }

@@ -5,15 +5,39 @@ use std::collections::HashMap;
 use futures_util::future::try_join_all;
 use kestrel_api::Cursor;
 use kestrel_client::{Error, FeedEvent};
-use kestrel_types::{EventKind, PaymentId};
+use kestrel_types::{EventKind, Operation, PaymentId};
 
-use super::{READS_MAX, Run, Status};
-use crate::lookup::{Found, Need};
+use super::{READS_MAX, Run, Status, enquire::Lookup};
+use crate::{
+    Action, Item,
+    lookup::{Found, Need},
+};
 
 /// The statuses of the offers that are not known to have ended.
 type Open<'a> = HashMap<PaymentId, &'a mut Status>;
 
 impl Run<'_> {
+    /// Sees to it that a repeated offer is known as one, even if another process made the first attempt. The ledger
+    /// answers an equal repeat just as it did that, so the offer must lie at or below `start`.
+    ///
+    /// The answers to a message's claims have brought the session up to date. An offer that lasts only for what is
+    /// left of its time differs from each earlier attempt, and the ledger says so. Any other takes a trip here.
+    pub(super) async fn note_start(&mut self) -> Result<(), Error> {
+        let could_be_equal = |(item, operation): (&Item, &Operation)| match operation.inner() {
+            Operation::Offer { lifetime_ms: left_ms, .. } => {
+                matches!(item.action, Action::Pay { lifetime_ms, .. } if lifetime_ms == Some(*left_ms))
+            }
+            _ => false,
+        };
+        if !self.file.needs_claims()
+            && self.file.items.iter().zip(&self.operations).any(could_be_equal)
+        {
+            Lookup::new(self.client, self.common).catch_up().await?;
+        }
+        self.start = self.client.token();
+        Ok(())
+    }
+
     /// Notes the offers that have ended. A few are searched for, since a busy member's feed is long. For more, it
     /// reads the member's events from the first offer up to the present.
     pub(super) async fn follow_offers(&self, statuses: &mut [Status]) -> Result<(), Error> {

@@ -102,11 +102,12 @@ impl Express {
         let since = if is_retained { facts.since } else { ReadToken(0) };
         let (operations, late) = Default::default();
         let (timeline, progress) = (facts.timeline, &|_, _| {});
-        let mut run = Run { client, common, file, operations, late, timeline, since, progress };
+        let mut run =
+            Run { client, common, file, operations, late, timeline, since, start, progress };
         let takes_details = run.prepare(Some(facts.rules)).await?;
         let statuses = self.claim_and_pay(&mut run).await.transpose();
         let Some(statuses) = statuses else { return Ok(None) };
-        run.conclude(statuses, start, takes_details).await.map(Some)
+        run.conclude(statuses, takes_details).await.map(Some)
     }
 
     async fn claim_and_pay(&self, run: &mut Run<'_>) -> Result<Option<Vec<Status>>, SendError> {
@@ -144,6 +145,7 @@ impl Express {
             (_, false) => return Ok(None),
             (true, true) => {}
         }
+        run.note_start().await?;
         Ok(Some(run.pay(&bindings).await?))
     }
 

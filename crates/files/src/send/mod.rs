@@ -107,6 +107,8 @@ struct Run<'a> {
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
     since: ReadToken,
+    /// What is recorded up to this height is from earlier runs, so its offers may have ended since.
+    start: Height,
     progress: &'a dyn Fn(&'static str, usize),
 }
 
@@ -144,10 +146,10 @@ async fn send_with(
             .await?;
     client.learn_date().await?;
     let (operations, late) = Default::default();
-    let mut run = Run { client, common, file, operations, late, timeline, since, progress };
+    let mut run = Run { client, common, file, operations, late, timeline, since, start, progress };
     let takes_details = run.prepare(None).await?;
     let statuses = run.admit_and_pay().await;
-    run.conclude(statuses, start, takes_details).await
+    run.conclude(statuses, takes_details).await
 }
 
 impl Run<'_> {
@@ -161,11 +163,10 @@ impl Run<'_> {
         self.carry(rules).await
     }
 
-    /// Adds what has become of the rows that were recorded by the height `start`, and so by earlier runs.
+    /// Adds what has become of the rows that earlier runs have recorded.
     async fn conclude(
         &self,
         statuses: Result<Vec<Status>, SendError>,
-        start: Height,
         takes_details: bool,
     ) -> Result<Sent, SendError> {
         let mut statuses = match statuses {
@@ -184,7 +185,7 @@ impl Run<'_> {
             )
         });
         let places = own.filter_map(|(_, status)| status.place());
-        let repeats = places.filter(|place| place.height <= start).count();
+        let repeats = places.filter(|place| place.height <= self.start).count();
         if repeats > 0
             && let Err(error) = Box::pin(self.follow_offers(&mut statuses)).await
         {
@@ -237,7 +238,10 @@ impl Run<'_> {
             }
         }
         match self.find_all(self.ids_of(conflicts.iter().copied())).await {
-            Ok(found) => found.iter().for_each(|(at, it)| statuses[*at] = self.status_by(*at, it)),
+            Ok(found) => found.iter().for_each(|(at, it)| {
+                statuses[*at] = self.status_by(*at, it);
+                self.start = self.start.max(it.decision.place.height);
+            }),
             Err(error) => {
                 conflicts.iter().for_each(|at| statuses[*at] = Status::Unknown(error.clone()))
             }
