@@ -1,20 +1,22 @@
 # Verdict: holds (connector)
 """Member 1 makes an offer in JSON whose reference ends in a space, as a field of fixed width does. Member 3 makes a
-plain one. The payee's hub accepts both in one pacs.002, which repeats each EndToEndId and TxId as they were given to it.
+plain one. The payee's hub accepts both in one pacs.002, which repeats each EndToEndId and TxId as they were given to
+it.
 
 Promised (docs/first-payment.md): "Either bank may use either form, whatever the other uses." docs/files.md: a pacs.002
 is refused if "the OrgnlEndToEndId beside an OrgnlTxId is not that payment's", and here it is.
 What happens: the message has the details' EndToEndId, untrimmed, and the answer's is trimmed and compared with the
 ledger's reference. So the whole pacs.002 gets 422, and member 3's offer is not accepted either. A payer can do the same
-on purpose, with any EndToEndId in its details that is not its reference: see --forged. With --control there is no space.
+on purpose, with any EndToEndId in its details that is not its reference: see --forged. With --control there is no
+space.
 """
 
 import json
 import sys
 from pathlib import Path
 
-from hub_kit import Hub, payment, repeating
 from files_kit import CONTROL, Office, pacs_002, tag, verdict
+from hub_kit import Hub, payment, repeating
 from kestrel import payment_id_of
 
 office = Office(replicas=1).open()

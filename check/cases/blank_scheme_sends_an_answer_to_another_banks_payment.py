@@ -13,8 +13,8 @@ import json
 import re
 from pathlib import Path
 
-from hub_kit import Hub, payment, repeating
 from files_kit import CONTROL, Office, euros, pacs_004, redated, tag, verdict
+from hub_kit import Hub, payment, repeating
 from kestrel import payment_id_of
 
 office = Office(replicas=1).open()
@@ -32,4 +32,7 @@ print("The payee is told of", agent := re.search("<DbtrAgt>.*?</DbtrAgt>", told)
 back = tag("RtrId", "R-1") + repeating(told, "EndToEndId", "TxId", "UETR") + euros("OrgnlIntrBkSttlmAmt", "700.00")
 back += euros("RtrdIntrBkSttlmAmt", "700.00") + tag("RtrRsnInf/Rsn/Cd", "AC04") + tag("OrgnlTxRef", agent)
 payee.post(redated(pacs_004("RETURN-1", [back])))
-verdict(office.gained(101) != -70000 and "the return of member 3's payment has undone member 1's", office.gained(301) != 0 and "member 3 was not paid back")
+verdict(
+    office.gained(101) != -70000 and "the return of member 3's payment has undone member 1's",
+    office.gained(301) != 0 and "member 3 was not paid back",
+)

@@ -17,8 +17,8 @@ import time
 from decimal import Decimal
 
 from cluster import PATIENCE_S
-from hub_kit import Hub
 from files_kit import CONTROL, Office, verdict
+from hub_kit import Hub
 
 office = Office(replicas=3).open()
 payee = Hub(office, 2)

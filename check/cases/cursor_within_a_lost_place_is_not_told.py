@@ -1,6 +1,7 @@
 # Verdict: holds (connector)
-"""A bank is paid by a link of two legs, which is the first request of its block. Its hub books the first leg, saves that
-event's cursor, and stops. A recovery then loses that block, and keeps the one before. The hub resumes at its cursor.
+"""A bank is paid by a link of two legs, which is the first request of its block. Its hub books the first leg, saves
+that event's cursor, and stops. A recovery then loses that block, and keeps the one before. The hub resumes at its
+cursor.
 
 Promised (docs/connector.md): a cursor "that a recovery has overtaken gets 409".
 What happens: the cursor is HEIGHT:0:1:TIME. The replica takes index 0 for "nothing of that block was read", and the
@@ -12,8 +13,8 @@ import shutil
 import time
 
 from cluster import PATIENCE_S
-from hub_kit import Hub
 from files_kit import CONTROL, Office, verdict
+from hub_kit import Hub
 
 office = Office(replicas=3).open()
 office.api(2, "/v1/accounts/101")

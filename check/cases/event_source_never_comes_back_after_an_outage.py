@@ -1,6 +1,6 @@
 # Verdict: holds (connector)
-"""A hub reads the stream with a common library. The connector restarts while the ledger is down, and then both are back.
-Later a ninth reader comes, and waits for a place.
+"""A hub reads the stream with a common library. The connector restarts while the ledger is down, and then both are
+back. Later a ninth reader comes, and waits for a place.
 
 Promised (docs/connector.md): server-sent events by the WHATWG standard, by which a client reconnects after a broken
 connection, but never after a status other than 200. What happened: the connector answered both with 503.

@@ -10,6 +10,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -127,6 +128,11 @@ def two_banks() -> tuple[Office, Hub, Hub]:
     office = Office(replicas=1).open()
     office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A")
     return office, Hub(office, 1), Hub(office, 2)
+
+
+def later() -> str:
+    """The time of an instruction that counts as made just now, since each counts as a minute older than it says."""
+    return (datetime.now(UTC) + timedelta(seconds=60)).isoformat()
 
 
 def payment(kind: str, id: str, amount: str, payer: int, payee: int, **more: Any) -> dict[str, Any]:

@@ -11,8 +11,8 @@ transaction fails at every try, and the hub never gets past the event. With --co
 import uuid
 
 from files_kit import CONTROL, verdict
-from kestrel import Client, Profile, Transfer
 from hub_kit import two_banks
+from kestrel import Client, Profile, Transfer
 
 office, _, payee = two_banks()
 with Client(Profile.load(office.dir / "cluster.toml"), office.key(3).read_text(), deadline_s=60) as bank:

@@ -16,7 +16,8 @@ with hub.call("/v1/messages?follow=false", {"Last-Event-ID": ""}) as fresh:
     probe = hub.call("/healthz", {"Authorization": ""}, "HEAD")
 verdict(
     headers["x-accel-buffering"] != "no" and "a proxy may buffer the stream",
-    not {"no-store", "no-transform"} <= set(headers.get("cache-control", "").split(", ")) and "it may store or compress it",
+    not {"no-store", "no-transform"} <= set(headers.get("cache-control", "").split(", "))
+    and "it may store or compress it",
     fresh.status != 200 and f"an empty Last-Event-ID gets {fresh.status}",
     probe.status != 200 and f"HEAD /healthz gets {probe.status}",
 )

@@ -12,8 +12,8 @@ stream has both sides or neither. With --control the bank moves the same sums by
 import uuid
 from decimal import Decimal
 
-from hub_kit import Hub
 from files_kit import CONTROL, Office, verdict
+from hub_kit import Hub
 from kestrel import Client, Confirm, Hold, Linked, Profile, Transfer
 
 office = Office(replicas=1).open()

@@ -12,8 +12,8 @@ accepted, and the hub is told ACSC for an offer that has paid nothing. With --co
 import json
 from pathlib import Path
 
-from hub_kit import Hub, repeating
 from files_kit import CONTROL, Office, pacs_002, tag, verdict
+from hub_kit import Hub, repeating
 from kestrel import payment_id_of
 
 office = Office(replicas=1).open()
@@ -21,7 +21,9 @@ payee = Hub(office, 2)
 for name, cents in ("T-1", 1), ("T-2" if CONTROL else "T-1 ", 5_000_000):
     Path("details").write_text(json.dumps({"$iso20022": 1, "PmtId": {"EndToEndId": "ORDER-9", "TxId": name}}))
     id = payment_id_of(f"transaction\0{name}")
-    office.run(f"offer make --from 301 --to 201 --amount {cents} --reference ORDER-9 --id {id} --details-file details", 3)
+    office.run(
+        f"offer make --from 301 --to 201 --amount {cents} --reference ORDER-9 --id {id} --details-file details", 3
+    )
 
 [large] = [message for _, message, _ in payee.events("format=iso") if ">50000.00<" in message]
 print("The payee is offered", large[large.index("<PmtId>") : large.index("<IntrBkSttlmDt>")])

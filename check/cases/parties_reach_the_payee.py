@@ -110,8 +110,8 @@ Path("forged").write_text(json.dumps(forged))
 offer = "offer make --from 301 --to 202 --amount 500 --lifetime-ms 3600000"
 office.run(f"{offer} --id {first} --details-file forged {PATIENT}", 3)
 got = office.run(f"file incoming {first} --payer 3 {PATIENT}", 2)
-paths = ["DbtrAgt//BICFI", "DbtrAgt//MmbId", "CdtrAcct//IBAN", "CdtrAcct//Othr/Id", "Text"]
-assert texts(got, paths) == [[], ["3"], [], ["202"], [json.dumps(forged)]], got
+paths = ["DbtrAgt//BICFI", "DbtrAgt//MmbId", "CdtrAcct//IBAN", "CdtrAcct//Othr/Id", "CdtrAgtAcct//Othr/Id", "Text"]
+assert texts(got, paths) == [[], ["3"], [], [], ["202"], [json.dumps(forged)]], got
 accept = tag("OrgnlUETR", first) + tag("TxSts", "ACCP")
 assert (
     office.send("no", pacs_002("9", [accept + tag("OrgnlTxRef", agent("DbtrAgt", "ALPHDEFF"))]), 2, "--payer 3")[0] == 1
@@ -120,5 +120,6 @@ office.sent("yes", pacs_002("9", [accept + tag("OrgnlTxRef", agent("DbtrAgt", 3)
 assert office.gained(301) == -500 and texts(office.run(f"file statement 202 {PATIENT}", 2), ["IBAN"]) == [[]]
 Path("forged").write_text(json.dumps({"$iso20022": 1, "CdtrAcct": {"Id": {"IBAN": iban(9)}}}))
 office.run(f"transfer --from 301 --to 203 --amount 1 --id {id} --details-file forged {PATIENT}", 3)
-assert texts(office.run(f"file incoming {id} --payer 3 {PATIENT}", 2), ["CdtrAcct//IBAN"]) == [[iban(203)]]
+got = office.run(f"file incoming {id} --payer 3 {PATIENT}", 2)
+assert texts(got, ["CdtrAcct//IBAN", "CdtrAgtAcct//Othr/Id"]) == [[], ["203"]], got
 verdict(office.gained(201) != 1000 and f"the payee has gained {office.gained(201)}")

@@ -5,15 +5,15 @@ names the payer and both accounts.
 
 Promised (docs/returns.md): "A return gives back all or part of a payment that has an id". docs/files.md: a pacs.004
 becomes a return. The ledger itself allows this one, as the end of the case shows.
-What happens: the lookup finds both legs, and the answer is 422, "name the payer, or the accounts". Neither a message nor
-JSON can name accounts, so any payer can make its payment unreturnable. With --control the fee goes to another bank.
+What happens: the lookup finds both legs, and the answer is 422, "name the payer, or the accounts". Neither a message
+nor JSON can name accounts, so any payer can make its payment unreturnable. With --control the fee goes to another bank.
 """
 
 import re
 import uuid
 
-from hub_kit import Hub, repeating
 from files_kit import CONTROL, Office, euros, pacs_004, redated, tag, verdict
+from hub_kit import Hub, repeating
 from kestrel import Client, Profile, Return, Transfer
 
 office, uetr = Office(replicas=1).open(), uuid.uuid4()

@@ -1,7 +1,7 @@
 # Verdict: holds (connector)
-"""Member 1 pays member 2 with the TxId 000123. Member 3 then pays it as much with no payment id, only a sequence number,
-and has 000123 as the TxId of its details. Member 2's hub returns member 3's payment with a pacs.004 that repeats all
-that its connector told it: the TxId, the EndToEndId, the amount and the DbtrAgt.
+"""Member 1 pays member 2 with the TxId 000123. Member 3 then pays it as much with no payment id, only a sequence
+number, and has 000123 as the TxId of its details. Member 2's hub returns member 3's payment with a pacs.004 that
+repeats all that its connector told it: the TxId, the EndToEndId, the amount and the DbtrAgt.
 
 Promised (docs/files-parties.md): the message names its payment "so that an answer can name it". A return goes back to
 the bank that paid, or is refused.
@@ -14,8 +14,8 @@ import re
 import uuid
 from pathlib import Path
 
-from hub_kit import Hub, payment, repeating
 from files_kit import CONTROL, Office, euros, pacs_004, redated, tag, verdict
+from hub_kit import Hub, payment, repeating
 
 office = Office(replicas=1).open()
 honest, payee = Hub(office, 1), Hub(office, 2)
@@ -25,7 +25,11 @@ name = f"--id {uuid.uuid4()}" if CONTROL else "--client 5 --seq 1"
 office.run(f"transfer --from 301 --to 201 --amount 70000 {name} --details-file details", 3)
 
 told = payee.events("format=iso")[-1][1]
-print("The payee is told of", re.search("<PmtId>.*?</PmtId>", told)[0], agent := re.search("<DbtrAgt>.*?</DbtrAgt>", told)[0])
+print(
+    "The payee is told of",
+    re.search("<PmtId>.*?</PmtId>", told)[0],
+    agent := re.search("<DbtrAgt>.*?</DbtrAgt>", told)[0],
+)
 back = tag("RtrId", "R-1") + repeating(told, "EndToEndId", "TxId", "UETR") + euros("OrgnlIntrBkSttlmAmt", "700.00")
 back += euros("RtrdIntrBkSttlmAmt", "700.00") + tag("RtrRsnInf/Rsn/Cd", "AC04") + tag("OrgnlTxRef", agent)
 payee.post(redated(pacs_004("RETURN-1", [back])))

@@ -5,7 +5,8 @@ MsgId of the pacs.008 that it has: the payer the one that it sent, and the payee
 Promised (docs/files-parties.md): the ledger supplies the `MsgId` of the payee's pacs.008. The stream's pacs.002
 accordingly gives each bank the MsgId that this bank knows.
 What happens: a camt.056 and a pacs.004 pass OrgnlMsgId on as it was written. So each bank is referred to a message that
-it never had, and a hub that matches on it finds nothing. None at all would pass. With --control each quotes the other's.
+it never had, and a hub that matches on it finds nothing. None at all would pass. With --control each quotes the
+other's.
 """
 
 from files_kit import CONTROL, agent, euros, now, pacs_004, parse, tag, verdict
@@ -22,8 +23,12 @@ def quoting(id: str) -> str:
 
 banks = tag("Assgnr", agent("Agt", "ALPHDEFF")) + tag("Assgne", agent("Agt", "BETANL2A"))
 recall = tag("Assgnmt", tag("Id", "C-1") + banks + tag("CreDtTm", now()))
-recall += tag("Undrlyg/TxInf", tag("CxlId", "C-1") + quoting(received if CONTROL else sent) + tag("CxlRsnInf/Rsn/Cd", "DUPL"))
-payer.sent(f'<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.056.001.08">{tag("FIToFIPmtCxlReq", recall)}</Document>')
+recall += tag(
+    "Undrlyg/TxInf", tag("CxlId", "C-1") + quoting(received if CONTROL else sent) + tag("CxlRsnInf/Rsn/Cd", "DUPL")
+)
+payer.sent(
+    f'<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.056.001.08">{tag("FIToFIPmtCxlReq", recall)}</Document>'
+)
 back = tag("RtrId", "R-1") + quoting(sent if CONTROL else received) + euros("RtrdIntrBkSttlmAmt", "10.00")
 payee.sent(pacs_004("R-1", [back + tag("RtrRsnInf/Rsn/Cd", "FOCR")]))
 

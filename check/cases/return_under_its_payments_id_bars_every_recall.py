@@ -11,15 +11,17 @@ With --control the return has an id of its own.
 
 import uuid
 
-from hub_kit import Hub, payment
 from files_kit import CONTROL, Office, agent, now, tag, verdict
+from hub_kit import Hub, payment
 
 office, uetr = Office(replicas=1).open(), str(uuid.uuid4())
 payer, payee = Hub(office, 1), Hub(office, 2)
 assert payer.post(payment("transfer", uetr, "1000.00", 101, 201))[1] == "settled"
 office.run(f"return {uetr} --amount 1 --reason AC04 --id {uuid.uuid4() if CONTROL else uetr}", 2)
 
-assignment = tag("Id", "CASE-2") + tag("Assgnr", agent("Agt", 1)) + tag("Assgne", agent("Agt", 2)) + tag("CreDtTm", now())
+assignment = (
+    tag("Id", "CASE-2") + tag("Assgnr", agent("Agt", 1)) + tag("Assgne", agent("Agt", 2)) + tag("CreDtTm", now())
+)
 recalled = tag("CxlId", "R-2") + tag("OrgnlUETR", uetr) + tag("CxlRsnInf/Rsn/Cd", "FRAD")
 requests = {
     "a recall in JSON": {"type": "recall", "id": "R-1", "instructed": now(), "payment": uetr, "payee": 2},

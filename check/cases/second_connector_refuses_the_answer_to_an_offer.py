@@ -21,8 +21,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from cluster import KESTREL
-from hub_kit import Hub, hub_at, payment
 from files_kit import CONTROL, now, pacs_002, tag, verdict
+from hub_kit import Hub, hub_at, payment
 
 os.chdir(home := Path((scratch := tempfile.TemporaryDirectory()).name))
 dev = subprocess.Popen([KESTREL, "dev", "--wan", "--json"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)

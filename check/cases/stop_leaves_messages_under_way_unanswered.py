@@ -11,8 +11,8 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 
-from hub_kit import Hub, payment
 from files_kit import CONTROL, Office, interbank, pacs_008, redated, tag, verdict
+from hub_kit import Hub, payment
 
 hub = Hub(Office(replicas=1).open(), 1)
 
@@ -21,7 +21,9 @@ def send() -> float:
     """How long the message waited that got no answer."""
     for _ in range(100_000):
         id, begun = uuid.uuid4(), time.time()
-        message = redated(pacs_008(id.hex, [interbank(tag("EndToEndId", "E") + tag("UETR", id), "0.01", 101, 1, 201, 2)]))
+        message = redated(
+            pacs_008(id.hex, [interbank(tag("EndToEndId", "E") + tag("UETR", id), "0.01", 101, 1, 201, 2)])
+        )
         try:
             hub.post(payment("offer", str(id), "0.01", 101, 201) if CONTROL else message, quiet=True)
         except (OSError, HTTPException):

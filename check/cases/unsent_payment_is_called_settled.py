@@ -12,8 +12,8 @@ Any answer but `settled` passes, and so does one that names member 3. With --con
 
 import json
 
-from hub_kit import Hub, payment
 from files_kit import CONTROL, Office, message, tag, verdict
+from hub_kit import Hub, payment
 
 office = Office(replicas=1).open()
 hub, other = Hub(office, 1), Hub(office, 3)
@@ -22,7 +22,9 @@ assert other.post(payment("transfer", "000999" if CONTROL else "000123", "0.01",
 _, status, said = hub.post({"type": "status", "id": "000123"})
 faults = [status == "settled" and str(json.loads(said).get("payer")) != "3" and "JSON says settled"]
 original = tag("OrgnlGrpInf", tag("OrgnlMsgId", "OURS-77") + tag("OrgnlMsgNmId", "pacs.008.001.08"))
-enquiry = message("pacs.028.001.03", "FIToFIPmtStsReq", "ASK-1", "", tag("TxInf", original + tag("OrgnlTxId", "000123")))
+enquiry = message(
+    "pacs.028.001.03", "FIToFIPmtStsReq", "ASK-1", "", tag("TxInf", original + tag("OrgnlTxId", "000123"))
+)
 _, status, said = hub.post(enquiry)
 faults += [status == "settled" and "<MmbId>3<" not in said and "the pacs.002 says ACSC"]
 assert office.gained(101) == 1

@@ -1,6 +1,6 @@
 # Verdict: holds (connector)
-"""Three banks pay a fourth with random details, whose ids, references and agents collide, are padded, or are false. Each
-hub then repeats just what its own connector has written, in ISO 20022 or in JSON: to answer an offer, to ask for a
+"""Three banks pay a fourth with random details, whose ids, references and agents collide, are padded, or are false.
+Each hub then repeats just what its own connector has written, in ISO 20022 or in JSON: to answer an offer, to ask for a
 status, to recall a payment, to refuse that, and to return it. Connectors restart at random, and so forget all.
 
 The property: each of those reaches the payment that the message was about, and its reader is given the names that it
@@ -12,6 +12,7 @@ import os
 import random
 import re
 import uuid
+from functools import partial
 
 from files_kit import Office, agent, euros, message, now, pacs_002, pacs_004, redated, tag, verdict
 from hub_kit import Hub, text_of
@@ -95,6 +96,28 @@ def notice(element: str, body: str) -> str:
     return tag(f"Document/{element}", tag("Assgnmt", tag("Id", uuid.uuid4().hex) + tag("CreDtTm", now())) + body)
 
 
+def acceptance(names: str) -> str:
+    return pacs_002(uuid.uuid4().hex, [names + tag("TxSts", "ACCP")])
+
+
+def enquiry(names: str) -> str:
+    return message("pacs.028.001.03", "FIToFIPmtStsReq", "ASK", "", tag("TxInf", names))
+
+
+def recall(names: str) -> str:
+    names = names.replace("</OrgnlTxRef>", agent("CdtrAgt", 2) + "</OrgnlTxRef>")
+    return notice("FIToFIPmtCxlReq", tag("Undrlyg/TxInf", names))
+
+
+def refusal(names: str) -> str:
+    return notice("RsltnOfInvstgtn", tag("Sts/Conf", "RJCR") + tag("CxlDtls/TxInfAndSts", names))
+
+
+def payment_return(amount: str, names: str) -> str:
+    transaction = tag("RtrId", uuid.uuid4().hex) + names + euros("RtrdIntrBkSttlmAmt", amount)
+    return redated(pacs_004(uuid.uuid4().hex, [transaction]))
+
+
 def new(kind: str, event: dict, **more: object) -> dict:
     return {"type": kind, "id": uuid.uuid4().hex[:20], "instructed": now(), "payment": event["id"]} | more
 
@@ -121,8 +144,7 @@ for event, told in told_to(2, "incoming.offered", "incoming.settled"):
     known[event["payer"], event["id"]] = event, told
     if event["type"] == "incoming.offered":
         accept = {"type": "accept", "id": event["id"], "payer": event["payer"]}
-        wrap = lambda names: pacs_002(uuid.uuid4().hex, [names + tag("TxSts", "ACCP")])
-        assert reply(2, told, accept, wrap, "settled", "DbtrAgt")["id"] == event["id"]
+        assert reply(2, told, accept, acceptance, "settled", "DbtrAgt")["id"] == event["id"]
 assert len(known) == len(used) > PAYMENTS / 2
 ends = told_to(2, "incoming.accepted")
 offered = [key for key, (event, _) in known.items() if event["type"] == "incoming.offered"]
@@ -134,8 +156,7 @@ own = {}
 for payer, bank in banks.items():
     for event, told in told_to(payer, "outgoing.accepted", "outgoing.settled"):
         own[event["payer"], event["id"]] = names_in(told)
-        ask = lambda names: message("pacs.028.001.03", "FIToFIPmtStsReq", "ASK", "", tag("TxInf", names))
-        answer = reply(payer, told, {"type": "status", "id": event["id"]}, ask, "settled", "DbtrAgt")
+        answer = reply(payer, told, {"type": "status", "id": event["id"]}, enquiry, "settled", "DbtrAgt")
         check((answer["payer"], answer["place"]) == (event["payer"], event["place"]), told, answer)
         if draw.random() < 0.5:
             false = {f"Orgnl{it}": some_name() for it in ("TxId", "EndToEndId", "InstrId")}
@@ -145,19 +166,15 @@ for payer, bank in banks.items():
             details = encoded(**false, OrgnlGrpInf=group, OrgnlIntrBkSttlmAmt=sums[1], OrgnlTxRef=original)
             assert bank.pay(uuid.uuid4(), Notice(2, payer, event["id"], "recall", details=details)).settled
         else:
-            to = agent("CdtrAgt", 2) + "</OrgnlTxRef>"
-            recall = lambda it, to=to: notice("FIToFIPmtCxlReq", tag("Undrlyg/TxInf", it.replace("</OrgnlTxRef>", to)))
             reply(payer, told, new("recall", event, payee=2), recall, "notified")
 
 recalls = told_to(2, "incoming.recall")
 check([(it["payer"], it["payment"]) for it, _ in recalls] == list(own), recalls)
-for recall, told in recalls:
-    event, first = known[recall["payer"], recall["payment"]]
+for asked, told in recalls:
+    event, first = known[asked["payer"], asked["payment"]]
     check(names_in(told) == names_in(first), told, first)
-    refusal = lambda it: notice("RsltnOfInvstgtn", tag("Sts/Conf", "RJCR") + tag("CxlDtls/TxInfAndSts", it))
     reply(2, told, new("refuse_recall", event, payer=event["payer"]), refusal, "notified", "DbtrAgt")
-    money = euros("RtrdIntrBkSttlmAmt", event["amount"])
-    back = lambda it, money=money: redated(pacs_004(uuid.uuid4().hex, [tag("RtrId", uuid.uuid4().hex) + it + money]))
+    back = partial(payment_return, event["amount"])
     instruction = new("return", event, payer=event["payer"], amount=event["amount"], currency="EUR")
     reply(2, draw.choice([told, first]), instruction, back, "settled", "DbtrAgt")
 

@@ -64,7 +64,7 @@ def test_json_does_not_pass_on_a_false_payee(home: Path, payee: Connector) -> No
     forged = json.dumps({"$iso20022": 1, "CdtrAcct": {"Id": {"IBAN": IBANS[2]}}})
     kestrel(home, "transfer --from 101 --to 202 --amount 1 --details", forged)
     [told] = (json.loads(it.data) for it in payee.so_far("format=json"))
-    assert told["creditor"] == {"account": "202"}
+    assert (told["creditor"], told["to"]) == ({}, "202")
     assert told["transaction"]["SplmtryData"]["Envlp"]["Details"]["Text"] == forged
 
 

@@ -49,7 +49,7 @@ impl Client {
     }
 
     /// The one payment of this id that the member has received. It is [`Error::NotFound`] if there is none, and
-    /// [`Error::Invalid`] if there are several. Naming the `payer` makes the search faster.
+    /// [`Error::Invalid`] if there are several. Once any history is past retention, only a UETR needs no `payer`.
     pub async fn received(
         &self,
         id: PaymentId,
@@ -67,6 +67,13 @@ impl Client {
             ),
         };
         let first = all.next().ok_or_else(none)?;
+        let is_uetr = PaymentId::from_random(id.0) == id;
+        if payer.is_none() && found.truncated_before.is_some() && !is_uetr {
+            let detail = format!(
+                "another member may have used the id {id} before the retained history: name the payer"
+            );
+            return Err(Error::Invalid(detail.into()));
+        }
         all.try_fold(first, |sum, leg| {
             if (leg.from, leg.to) != (sum.from, sum.to) {
                 let detail =

@@ -77,8 +77,6 @@ pub(crate) struct Origin {
     pub(crate) is_payer_pooled: bool,
     /// Likewise for its payee.
     pub(crate) is_payee_pooled: bool,
-    /// Whether it returns a payment whose UETR and payer it does not name. Several banks may have used a `TxId`.
-    pub(crate) is_original_vague: bool,
 }
 
 impl Origin {

@@ -6,8 +6,8 @@ use kestrel_client::{
     Client, Credit, Error, FeedEntry, FeedEvent, FoundPayments, Freshness, PaymentSearch,
 };
 use kestrel_types::{
-    Currency, Details, EventKind, MemberId, Operation, Outcome, PaymentId, Place, Timestamp,
-    Transfer,
+    Currency, Details, EventKind, Height, MemberId, Operation, Outcome, PaymentId, Place,
+    Timestamp, Transfer,
 };
 
 use crate::{Status, send::is_of_late_offer};
@@ -144,14 +144,14 @@ pub(crate) struct Found {
     id: PaymentId,
     payer: Option<MemberId>,
     pub(crate) payments: Vec<Payment>,
-    /// Whether history that is past retention may have had more.
-    pub(crate) is_truncated: bool,
+    /// The first retained height, if older history may have had more.
+    pub(crate) truncated_before: Option<Height>,
 }
 
 impl Found {
     pub(crate) fn none(client: &Client, id: PaymentId, payer: Option<MemberId>) -> Self {
         let member = client.identity().member;
-        Self { member, id, payer, payments: Vec::new(), is_truncated: false }
+        Self { member, id, payer, payments: Vec::new(), truncated_before: None }
     }
 
     /// Searches for the payments with this id, of one `payer` or of any.
@@ -167,12 +167,7 @@ impl Found {
         let mut found = Self::none(client, id, payer);
         let mut search = found.first_page();
         loop {
-            let (page, rest) = match client.find_page(&search, Freshness::Session).await {
-                Err(Error::TooOld) if found.payments.is_empty() => {
-                    return Ok(Self { is_truncated: true, ..found });
-                }
-                page => page?,
-            };
+            let (page, rest) = client.find_page(&search, Freshness::Session).await?;
             found.add(&page);
             let is_enough = |it: &Payment| need == Need::Terms || !it.is_open();
             match rest.filter(|_| payer.is_none() || !found.payments.iter().any(is_enough)) {
@@ -189,7 +184,7 @@ impl Found {
 
     /// A search also gives a payment's returns, which are other members' payments and may have the same id.
     pub(crate) fn add(&mut self, page: &FoundPayments) {
-        self.is_truncated |= page.truncated_before.is_some();
+        self.truncated_before = self.truncated_before.or(page.truncated_before);
         for seen in Payment::among(self.member, &page.entries, &page.events) {
             if seen.id != self.id || self.payer.is_some_and(|it| it != seen.payer) {
                 continue;

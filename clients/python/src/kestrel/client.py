@@ -284,6 +284,7 @@ class Client(Reports):
     def received(self, payment_id: str | uuid.UUID, payer: int | None = None) -> Credit:
         """The one payment of this id that the member has received, from the member `payer` or any.
 
+        Once any history is past retention, only a UETR needs no `payer`.
         To give it back, `pay` its `returning(...)` under an id of the return's own.
         """
         found = self.find_payments(payment_id, payer=payer, freshness="linearizable")
@@ -292,6 +293,8 @@ class Client(Reports):
             raise errors.TooOld(f"payment {payment_id} may have settled, but is past retention")
         if not legs:
             raise errors.NotFound(f"this member has received no payment with the id {payment_id}")
+        if payer is None and found.truncated_before and uuid.UUID(str(payment_id)).version != 4:
+            raise errors.Invalid(f"the id {payment_id} may have had an older use: name the payer")
         if len({(it.payer, it.payee) for it in legs}) > 1:
             raise errors.Invalid(f"several payments have the id {payment_id}: use `find_payments`")
         return replace(legs[0], amount=sum(it.amount for it in legs))

@@ -62,12 +62,16 @@ async fn write_one(
     let find = async {
         let found = session.client.find_payments(&search, Freshness::Linearizable).await?;
         let mut inbox = Inbox::new(session.client.clone(), Default::default());
-        inbox.incoming(&found.entries, &found.events).await
+        let payments = inbox.incoming(&found.entries, &found.events).await;
+        payments.map(|it| (it, found.truncated_before))
     };
-    let mut found = session.wait("the payment", find).await?;
+    let (mut found, truncated_before) = session.wait("the payment", find).await?;
     // The search also gives the payment's returns, which other members made.
     found.retain(|it| it.id == Some(id) && payer.is_none_or(|payer| it.payer == Some(payer)));
     match &found[..] {
+        [] if truncated_before.is_some() => bail!(
+            "the message of any payment with the id {id} is past retention. `kestrel payment {id}` shows what is left"
+        ),
         [] => bail!("this member has been offered or paid nothing under the id {id}"),
         [payment] => payment.write(BufWriter::new(io::stdout()), directory)?,
         _ => bail!(

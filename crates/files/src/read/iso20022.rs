@@ -292,7 +292,6 @@ impl<'a> Reader<'a> {
             is_reference_structured: structured.is_some(),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
-            is_original_vague: false,
         };
         let details = self.shared.with(transaction)?;
         let is_instant = details.is_instant() && !self.terms.is_lifetime_chosen;
@@ -352,7 +351,6 @@ impl<'a> Reader<'a> {
         let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
         let reason = reason([transaction].into_iter().chain(group), "RtrRsnInf")?;
         let written = format!("{payment_id}\0{}", self.date(transaction)?);
-        let is_original_vague = payer.is_none() && transaction.text_at(&["OrgnlUETR"])?.is_none();
         Ok(Item {
             line: transaction.line(),
             id,
@@ -366,7 +364,7 @@ impl<'a> Reader<'a> {
             },
             details: self.shared.with(transaction)?.into_details(),
             deadline: None,
-            origin: Origin { source, written, is_original_vague, ..Origin::default() },
+            origin: Origin { source, written, ..Origin::default() },
         })
     }
 

@@ -44,6 +44,10 @@ impl Reader<'_> {
     }
 
     pub(super) fn refusals(&self, message: Element<'_>) -> Result<Vec<Item>> {
+        // The assignee may be the clearing system.
+        let assignee = message.find(&["Assgnmt", "Assgne", "Agt"])?;
+        let assignee = parties::member(self.directory, assignee).ok().flatten();
+        let assignee = assignee.filter(|it| *it != MemberId::OPERATOR);
         let refusal = |transaction: Element<'_>| {
             let status = transaction.find(&["TxCxlSts"])?.or(message.find(&["Sts", "Conf"])?);
             let status = status.ok_or_else(|| transaction.lacks(&["TxCxlSts"]))?;
@@ -53,7 +57,7 @@ impl Reader<'_> {
                     "is {text}, but only a refusal (RJCR) can be sent: agree with a pacs.004"
                 )));
             }
-            let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
+            let payer = parties::payer(self.directory, transaction, self.terms.payer)?.or(assignee);
             self.notice(
                 transaction,
                 NoticeKind::RecallRefusal,

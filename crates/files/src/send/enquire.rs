@@ -3,10 +3,14 @@
 use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{Account, AccountId, Amount, Currency, MemberId, PaymentId, Transfer};
+use kestrel_types::{
+    Account, AccountId, Amount, Currency, Height, MemberId, OFFER_LIFETIME_MS_MAX, PaymentId,
+    Transfer,
+};
 
-use super::{Common, READS_MAX, SendError, Sent, Status, status::UETR_ADVICE};
+use super::{Common, READS_MAX, SendError, Sent, Status, age, status::UETR_ADVICE};
 use crate::{
     Action, FileError, Item, Original, PaymentFile,
     known::Known,
@@ -39,28 +43,53 @@ impl<'a> Lookup<'a> {
         need: Need,
     ) -> Result<Payment, Error> {
         // What is found is final. Only an up-to-date search shows that there is no payment, no end or no second payer.
-        if payer.is_some()
-            && let Some(payment) = self.search(id, payer, need).await?.payments.pop()
-            && (need == Need::Terms || !payment.is_open())
-        {
-            return Ok(payment);
+        if payer.is_some() {
+            match self.search(id, payer, need).await.map(|mut it| it.payments.pop()) {
+                Ok(Some(it)) if need == Need::Terms || !it.is_open() => return Ok(it),
+                Ok(_) | Err(Error::TooOld) => {}
+                Err(error) => return Err(error),
+            }
         }
-        self.find_afresh(id, payer, need).await
+        match self.find_afresh(id, payer, need).await? {
+            (payment, None) => Ok(payment),
+            (_, Some(_)) => Err(may_be_anothers()),
+        }
     }
 
+    /// Likewise for an answer that names no payer, and was `created` then. If that is within the retained history, any
+    /// offer that it has ended is too. Returns also whether an offer from before that history may still be open.
+    pub(super) async fn find_offer(
+        &self,
+        id: PaymentId,
+        created: Option<Timestamp>,
+    ) -> Result<(Payment, bool), Error> {
+        let (payment, floor) = self.find_afresh(id, None, Need::Terms).await?;
+        let Some(floor) = floor else { return Ok((payment, false)) };
+        let known = self.common.floor.lock().filter(|(height, _)| *height == floor);
+        let retained_from = match known {
+            Some((_, time)) => time,
+            None => self.common.read(Box::pin(age::time_of(self.client, Some(floor)))).await?,
+        };
+        *self.common.floor.lock() = Some((floor, retained_from));
+        let created = created.filter(|it| *it >= retained_from).ok_or_else(may_be_anothers)?;
+        let age_ms = created.duration_since(retained_from).as_millis();
+        Ok((payment, age_ms < 2 * i128::from(OFFER_LIFETIME_MS_MAX)))
+    }
+
+    /// The payment, and the floor if another payer may have used its id below that. Banks share no UETRs.
     async fn find_afresh(
         &self,
         id: PaymentId,
         payer: Option<MemberId>,
         need: Need,
-    ) -> Result<Payment, Error> {
+    ) -> Result<(Payment, Option<Height>), Error> {
         self.catch_up().await?;
-        let Found { mut payments, is_truncated, .. } = self.search(id, payer, need).await?;
+        let Found { mut payments, truncated_before, .. } = self.search(id, payer, need).await?;
         let member = self.client.identity().member;
         payments
             .retain(|it| payer.is_some() || it.payee == Some(member) && it.kind != Kind::Return);
         match &payments[..] {
-            [] if is_truncated => Err(Error::TooOld),
+            [] if truncated_before.is_some() => Err(Error::TooOld),
             [] => {
                 let whose = match payer {
                     Some(payer) if payer == member => "has made no payment".into(),
@@ -69,7 +98,10 @@ impl<'a> Lookup<'a> {
                 };
                 Err(Error::NotFound(format!("this member {whose} with the id {id}").into()))
             }
-            [_] => Ok(payments.remove(0)),
+            [_] => {
+                let is_vague = payer.is_none() && uetr(id).is_none();
+                Ok((payments.remove(0), truncated_before.filter(|_| is_vague)))
+            }
             [first, second, ..] => {
                 let (first, second) = (first.payer, second.payer);
                 let why = format!(
@@ -106,13 +138,19 @@ impl<'a> Lookup<'a> {
     /// the member has not used can also name a payment to it.
     async fn standing(&self, id: PaymentId, payer: Option<MemberId>) -> Result<Payment, Error> {
         let whose = payer.unwrap_or(self.client.identity().member);
-        match self.find_afresh(id, Some(whose), Need::End).await {
+        let found = match self.find_afresh(id, Some(whose), Need::End).await {
             Err(Error::NotFound(_) | Error::TooOld) if payer.is_none() && uetr(id).is_some() => {
                 self.find_afresh(id, None, Need::End).await
             }
             found => found,
-        }
+        };
+        found.map(|(payment, _)| payment)
     }
+}
+
+pub(super) fn may_be_anothers() -> Error {
+    let why = "another bank may have used that TxId before the retained history: give OrgnlUETR or --payer";
+    Error::Invalid(why.into())
 }
 
 /// Answers each transaction of a pacs.028. It sends nothing.

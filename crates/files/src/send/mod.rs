@@ -77,14 +77,23 @@ struct Common {
     accounts: Mutex<HashSet<(AccountId, Currency)>>,
     offers: Arc<KnownPayments>,
     barrier: Barrier,
+    /// The first retained block that a lookup was last told of, and its date.
+    floor: Mutex<Option<(Height, jiff::Timestamp)>>,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
     ends_late_offers: bool,
 }
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers, barrier) = Default::default();
-        Self { reads: Semaphore::new(READS_MAX), accounts, offers, barrier, ends_late_offers }
+        let (accounts, offers, barrier, floor) = Default::default();
+        Self {
+            reads: Semaphore::new(READS_MAX),
+            accounts,
+            offers,
+            barrier,
+            floor,
+            ends_late_offers,
+        }
     }
 
     /// Makes a read in its turn.

@@ -13,7 +13,7 @@ use kestrel_types::{
 
 use super::{
     Common, Run, SendError, Status, age,
-    enquire::{Lookup, sum},
+    enquire::{Lookup, may_be_anothers, sum},
     status::UETR_ADVICE,
 };
 use crate::{
@@ -23,12 +23,12 @@ use crate::{
     lookup::{Kind, Need, Payment},
 };
 
-type OpenOffers = Rc<HashMap<(MemberId, PaymentId), OpenOffer>>;
+type OpenOffers = Rc<HashMap<PaymentId, Vec<OpenOffer>>>;
 
 /// What the rows of one run share.
 pub(super) struct Lookups<'a> {
     payments: Lookup<'a>,
-    /// The member's open offers by their payers and ids. They are listed once, if any row needs them.
+    /// The member's open offers by their ids. They are listed once, if any row needs them.
     open_offers: Shared<LocalBoxFuture<'a, Result<OpenOffers, Error>>>,
 }
 
@@ -37,7 +37,9 @@ impl<'a> Lookups<'a> {
         let list = async {
             let pages = client.offers(client.identity().member, Freshness::Session);
             let offers: Vec<_> = pages.map_ok(|page| page.items).try_concat().await?;
-            Ok(Rc::new(offers.into_iter().map(|it| ((it.payer, it.id), it)).collect()))
+            let mut by_id = HashMap::<_, Vec<_>>::new();
+            offers.into_iter().for_each(|it| by_id.entry(it.id).or_default().push(it));
+            Ok(Rc::new(by_id))
         };
         Self { payments: Lookup::new(client, common), open_offers: list.boxed_local().shared() }
     }
@@ -62,7 +64,7 @@ pub(super) async fn of(
 async fn resolve(
     run: &Run<'_>,
     lookups: &Lookups<'_>,
-    item @ &Item { id, ref action, ref origin, .. }: &Item,
+    item @ &Item { id, ref action, .. }: &Item,
 ) -> Result<Operation, Error> {
     Ok(match *action {
         Action::Pay { .. } => item.payment(u32::MAX).expect("it is a payment"),
@@ -75,22 +77,20 @@ async fn resolve(
             })
         }
         Action::Notice { kind, payment_id, to, reason, ref original } => {
-            let (member, is_recall) = (run.client.identity().member, kind == NoticeKind::Recall);
-            let whose = if is_recall { Some(member) } else { to };
-            // Only an offer's end tells its payer who was paid.
-            let need = if is_recall && to.is_none() { Need::End } else { Need::Terms };
-            let payment = Box::pin(lookups.payments.find(payment_id, whose, need)).await?;
-            original.check(&Known::from(&payment))?;
-            let Payment { payer, payee, .. } = payment;
-            let unnamed = "the ledger does not tell the payer who was paid: name that bank, as OrgnlTxRef/CdtrAgt or as `payee`";
-            let to = if is_recall {
-                payee.or(to).ok_or_else(|| Error::Invalid(unnamed.into()))?
-            } else {
-                payer
+            let found = parties(run, lookups, (kind, payment_id), to, original).await;
+            let (payer, to) = match found {
+                // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
+                Err(error @ (Error::TooOld | Error::Invalid(_))) => {
+                    let recorded = Box::pin(run.find(id)).await?;
+                    let sent = recorded.as_ref().and_then(|it| it.operation.as_notice());
+                    let is_same = |it: &&Notice| {
+                        (it.kind, it.payment_id) == (kind, payment_id)
+                            && to.is_none_or(|to| to == it.to)
+                    };
+                    sent.filter(is_same).map(|it| (it.payer, it.to)).ok_or(error)?
+                }
+                found => found?,
             };
-            if to == member {
-                return Err(Error::Invalid("it would go to this member itself".into()));
-            }
             Operation::from(Notice { to, payer, payment_id, kind, reason }).with_id(id)
         }
         Action::Enquiry { .. } => unreachable!("nothing is sent for it"),
@@ -98,10 +98,6 @@ async fn resolve(
             let found = Box::pin(lookups.payments.find(of.payment_id, payer, Need::End)).await;
             let member = run.client.identity().member;
             let mut received = found.and_then(|it| part_to_return(member, &it, amount, original));
-            if origin.is_original_vague && run.since.0 > 0 && received.is_ok() {
-                let why = "another bank may have used that TxId before the retained history: give OrgnlUETR or --payer";
-                received = Err(Error::Invalid(why.into()));
-            }
             // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
             if (matches!(received, Err(Error::TooOld | Error::Invalid(_)))
                 || run.since.0 > 0 && payer.is_none())
@@ -116,6 +112,28 @@ async fn resolve(
                 .with_id(id)
         }
     })
+}
+
+/// The payer of the payment that a notice is about, and the member that the notice goes to.
+async fn parties(
+    run: &Run<'_>,
+    lookups: &Lookups<'_>,
+    (kind, payment_id): (NoticeKind, PaymentId),
+    to: Option<MemberId>,
+    original: &Original,
+) -> Result<(MemberId, MemberId), Error> {
+    let (member, is_recall) = (run.client.identity().member, kind == NoticeKind::Recall);
+    let whose = if is_recall { Some(member) } else { to };
+    // Only an offer's end tells its payer who was paid.
+    let need = if is_recall && to.is_none() { Need::End } else { Need::Terms };
+    let payment = Box::pin(lookups.payments.find(payment_id, whose, need)).await?;
+    original.check(&Known::from(&payment))?;
+    let unnamed = "the ledger does not tell the payer who was paid: name that bank, as OrgnlTxRef/CdtrAgt or as `payee`";
+    match if is_recall { payment.payee.or(to) } else { Some(payment.payer) } {
+        None => Err(Error::Invalid(unnamed.into())),
+        Some(to) if to == member => Err(Error::Invalid("it would go to this member itself".into())),
+        Some(to) => Ok((payment.payer, to)),
+    }
 }
 
 /// The part of a payment that a return of `amount` is about. A link may have paid several of the member's accounts.
@@ -168,30 +186,44 @@ async fn payer_of_offer(
     named: Option<MemberId>,
     original: &Original,
 ) -> Result<MemberId, Error> {
-    if let Some(payer) = named.filter(|_| *original == Original::default()) {
+    let Some(payer) = named else {
+        let (offer, may_have_elders) =
+            Box::pin(lookups.payments.find_offer(id, run.file.created)).await?;
+        if may_have_elders {
+            let open = Box::pin(lookups.open_offers.clone()).await?;
+            if open.get(&id).into_iter().flatten().any(|it| it.payer != offer.payer) {
+                return Err(may_be_anothers());
+            }
+        }
+        if offer.kind != Kind::Offer {
+            let why = format!("this member was made no offer with the id {id}");
+            return Err(Error::NotFound(why.into()));
+        }
+        return original.check(&Known::from(&offer)).map(|()| offer.payer);
+    };
+    if *original == Original::default() {
         return Ok(payer);
-    }
-    // Only a search can show that no second payer has used the id.
-    if let Some(payer) = named
-        && let Some(known) = run.common.offers.get(Key::new(run.timeline, payer, id))
-    {
+    } else if let Some(known) = run.common.offers.get(Key::new(run.timeline, payer, id)) {
         return original.check(&known).map(|()| payer);
     }
-    match (Box::pin(lookups.payments.find(id, named, Need::Terms)).await, named) {
+    let known = match Box::pin(lookups.payments.find(id, named, Need::Terms)).await {
         // The ledger refuses this answer alone, unless the offer has outlived the retained history.
-        (Err(Error::NotFound(_) | Error::TooOld), Some(payer)) => {
-            if let Some(open) = Box::pin(lookups.open_offers.clone()).await?.get(&(payer, id)) {
-                let reference = open.reference.text().map(Box::from);
-                let transfer =
-                    Transfer { reference, ..Transfer::new(open.from, open.to, open.amount) };
-                let (legs, currency) = (vec![transfer], Some(open.currency));
-                original.check(&Known { legs, currency, labels: Labels::default(), made: None })?;
-            }
-            Ok(payer)
+        Err(Error::NotFound(_) | Error::TooOld) => {
+            let open = Box::pin(lookups.open_offers.clone()).await?;
+            let Some(open) = open.get(&id).into_iter().flatten().find(|it| it.payer == payer)
+            else {
+                return Ok(payer);
+            };
+            let OpenOffer { from, to, amount, currency, .. } = *open;
+            let legs = vec![Transfer {
+                from,
+                to,
+                amount,
+                reference: open.reference.text().map(Box::from),
+            }];
+            Known { legs, currency: Some(currency), labels: Labels::default(), made: None }
         }
-        (Ok(payment), None) if payment.kind != Kind::Offer => {
-            Err(Error::NotFound(format!("this member was made no offer with the id {id}").into()))
-        }
-        (found, _) => found.and_then(|it| original.check(&Known::from(&it)).map(|()| it.payer)),
-    }
+        found => Known::from(&found?),
+    };
+    original.check(&known).map(|()| payer)
 }
