@@ -25,7 +25,7 @@ use kestrel_types::{
     AccountId, Currency, Height, MemberId, Operation, ReadToken, RulesVersion, TimelineId,
 };
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::claim::is_of_late_offer;
 use self::{admit::Admission, bind::Binding, recorded::place_of_payment};
@@ -73,6 +73,9 @@ pub enum SendError {
 struct Common {
     /// One permit for each read that may be under way.
     reads: Semaphore,
+    /// One permit for each run that may be looking up what earlier runs did. That takes several reads in turn, so with
+    /// no such bound thousands of repeats would advance in step, and all be given up before any was done.
+    recaps: Semaphore,
     /// Accounts that are known to be the member's. Neither an owner nor a currency ever changes.
     accounts: Mutex<HashSet<(AccountId, Currency)>>,
     offers: Arc<KnownPayments>,
@@ -88,6 +91,7 @@ impl Common {
         let (accounts, offers, barrier, floor) = Default::default();
         Self {
             reads: Semaphore::new(READS_MAX),
+            recaps: Semaphore::new(2 * READS_MAX),
             accounts,
             offers,
             barrier,
@@ -118,6 +122,8 @@ struct Run<'a> {
     since: ReadToken,
     /// What is recorded up to this height is from earlier runs, so its offers may have ended since.
     start: Height,
+    /// Its permit of [`Common::recaps`], once it has needed one.
+    recap: Option<SemaphorePermit<'a>>,
     progress: &'a dyn Fn(&'static str, usize),
 }
 
@@ -154,8 +160,9 @@ async fn send_with(
         try_join(check_paying_accounts(client, common, &file.items), age::check(client, file))
             .await?;
     client.learn_date().await?;
-    let (operations, late) = Default::default();
-    let mut run = Run { client, common, file, operations, late, timeline, since, start, progress };
+    let (operations, late, recap) = Default::default();
+    let mut run =
+        Run { client, common, file, operations, late, timeline, since, start, recap, progress };
     let takes_details = run.prepare(None).await?;
     let statuses = run.admit_and_pay().await;
     run.conclude(statuses, takes_details).await
@@ -174,7 +181,7 @@ impl Run<'_> {
 
     /// Adds what has become of the rows that earlier runs have recorded.
     async fn conclude(
-        &self,
+        &mut self,
         statuses: Result<Vec<Status>, SendError>,
         takes_details: bool,
     ) -> Result<Sent, SendError> {
@@ -195,6 +202,7 @@ impl Run<'_> {
         });
         let places = own.filter_map(|(_, status)| status.place());
         let repeats = places.filter(|place| place.height <= self.start).count();
+        self.await_recap(repeats > 0).await;
         if repeats > 0
             && let Err(error) = Box::pin(self.follow_offers(&mut statuses)).await
         {
@@ -203,6 +211,8 @@ impl Run<'_> {
         }
         let shortfall = match takes_details {
             false => Some(Shortfall::OldRules),
+            // The answer to JSON has no warning.
+            true if self.file.is_json() => None,
             true if repeats > 0 && Box::pin(self.lacks_details(&statuses)).await == Ok(true) => {
                 Some(Shortfall::EarlierRun)
             }
@@ -246,6 +256,7 @@ impl Run<'_> {
                 Err(error) => statuses[at] = Status::Unknown(error),
             }
         }
+        self.await_recap(!conflicts.is_empty()).await;
         match self.find_all(self.ids_of(conflicts.iter().copied())).await {
             Ok(found) => found.iter().for_each(|(at, it)| {
                 statuses[*at] = self.status_by(*at, it);
@@ -264,6 +275,12 @@ impl Run<'_> {
             }
         }
         Ok(statuses)
+    }
+
+    async fn await_recap(&mut self, is_needed: bool) {
+        if is_needed && self.recap.is_none() {
+            self.recap = self.common.recaps.acquire().await.ok();
+        }
     }
 
     fn is_late(&self, row: usize) -> bool {

@@ -7,7 +7,8 @@ use kestrel_types::{self as types, DayClose, EventKind, Operation, Place, Timest
 
 use super::{
     Incoming,
-    incoming::{Currencies, told_transfer},
+    currencies::Currencies,
+    incoming::told_transfer,
     json, notice,
     originals::{Earlier, Name, Originals},
     outcome::Outcome,

@@ -4,19 +4,19 @@
 //! word.
 
 use std::{
-    collections::HashMap,
     fmt::Display,
     io::{Result, Write},
 };
 
-use kestrel_client::{Client, Error, FeedEntry, FeedEvent, Freshness};
+use kestrel_client::{Client, Error, FeedEntry, FeedEvent};
 use kestrel_types::{
-    AccountId, Currency, Details, EventKind, MemberId, Operation, PaymentId, Place, ReturnOf,
-    Timestamp, Transfer,
+    Currency, Details, EventKind, MemberId, Operation, PaymentId, Place, ReturnOf, Timestamp,
+    Transfer,
 };
 use serde_json::{Value, json};
 
 use super::{
+    currencies::Currencies,
     draft::{self, Draft},
     originals::Earlier,
     xml::{Layout, Xml, identifier, time, uetr, unhyphenated},
@@ -27,28 +27,6 @@ use crate::{
 };
 
 pub(super) const UNKNOWN: &str = "NOTPROVIDED";
-
-/// The currencies of the member's accounts, as far as they have been read.
-#[derive(Default)]
-pub(super) struct Currencies(HashMap<AccountId, Currency>);
-
-impl Currencies {
-    const KNOWN_MAX: usize = 1 << 20;
-
-    pub(super) async fn of(
-        &mut self,
-        client: &Client,
-        account: AccountId,
-    ) -> std::result::Result<Currency, Error> {
-        if let Some(known) = self.0.get(&account) {
-            return Ok(*known);
-        } else if self.0.len() == Self::KNOWN_MAX {
-            self.0.clear();
-        }
-        let currency = client.balance(account, Freshness::Session).await?.currency;
-        Ok(*self.0.entry(account).or_insert(currency))
-    }
-}
 
 /// An offer to the member, or money that reached it unasked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,11 +63,14 @@ impl Incoming {
         let is_told = |entry: &&FeedEntry| {
             entry.sent.as_ref().is_none_or(|it| told_transfer(&it.request.operation).is_some())
         };
+        let credits = entries.iter().filter(is_told).flat_map(|it| &it.received);
+        let accounts = Vec::from_iter(credits.filter_map(|it| Some([it.to, it.from?])));
+        let mut currencies = currencies.of_payments(client, &accounts).await?.into_iter();
         let mut all = Vec::new();
         for &FeedEntry { place, time, ref received, .. } in entries.iter().filter(is_told) {
             for credit in received {
                 let Some(from) = credit.from else { continue };
-                let currency = currencies.of(client, credit.to).await?;
+                let currency = currencies.next().expect("each credit has one");
                 let reference = credit.reference.as_deref().map(Box::from);
                 all.push(Self {
                     place,

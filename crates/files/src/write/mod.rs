@@ -1,5 +1,6 @@
 //! Reports on a file that was sent, incoming payments and statements.
 
+mod currencies;
 mod draft;
 mod inbox;
 mod incoming;

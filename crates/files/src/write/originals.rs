@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// The most searches at once. It leaves the rest of the member's quota to its other work.
-const SEARCHES_MAX: usize = 4;
+pub(super) const SEARCHES_MAX: usize = 4;
 /// Reading so many items of the feed takes about as long as one search.
 const ITEMS_PER_SEARCH: usize = 100;
 /// So does each page, whatever it holds.
