@@ -9,6 +9,7 @@ mod events;
 mod failover;
 mod flood;
 mod impostor;
+mod inbox;
 mod missing_history;
 mod notices;
 mod numbering;

@@ -48,8 +48,9 @@ impl Reader<'_> {
         let assignee = message.find(&["Assgnmt", "Assgne", "Agt"])?;
         let assignee = parties::member(self.directory, assignee).ok().flatten();
         let assignee = assignee.filter(|it| *it != MemberId::OPERATOR);
+        let of_message = message.find(&["Sts", "Conf"])?;
         let refusal = |transaction: Element<'_>| {
-            let status = transaction.find(&["TxCxlSts"])?.or(message.find(&["Sts", "Conf"])?);
+            let status = transaction.find(&["TxCxlSts"])?.or(of_message);
             let status = status.ok_or_else(|| transaction.lacks(&["TxCxlSts"]))?;
             if status.text() != "RJCR" {
                 let text = status.text();
