@@ -69,6 +69,7 @@ impl Service {
                     name,
                     payer,
                     from: next,
+                    with_notices: with_notices == Some(true),
                 })
             });
             let mut part = match part.await {
@@ -86,9 +87,6 @@ impl Service {
             };
             // The key was good at `height`, and may have been revoked since.
             part.end_at(height);
-            if with_notices != Some(true) {
-                notices::leave_out(&mut part);
-            }
             page.entries.extend(part.entries);
             page.events.extend(part.events);
             (page.next, page.more) = (part.next, part.more);

@@ -22,7 +22,7 @@ use super::{
     send_with,
     watch::Watch,
 };
-use crate::{KnownOffers, PaymentFile};
+use crate::{KnownPayments, PaymentFile};
 
 /// The most messages that go through `send` at once. Each makes dozens of reads.
 const FULL_RUNS_MAX: usize = 8;
@@ -74,7 +74,7 @@ impl Express {
     }
 
     /// The offers that it need not look up to check an answer. An [`Inbox`](crate::write::Inbox) adds them.
-    pub fn offers(&self) -> Arc<KnownOffers> {
+    pub fn offers(&self) -> Arc<KnownPayments> {
         self.common.offers.clone()
     }
 
@@ -101,13 +101,14 @@ impl Express {
         let is_retained = file.created.is_some_and(|it| it > facts.retained_from);
         // This rules nothing out, but an id that is retained still gets its outcome.
         let since = if is_retained { facts.since } else { ReadToken(0) };
-        let (operations, late) = Default::default();
+        let (operations, late, recap) = Default::default();
         let (timeline, progress) = (facts.timeline, &|_, _| {});
-        let mut run = Run { client, common, file, operations, late, timeline, since, progress };
+        let mut run =
+            Run { client, common, file, operations, late, timeline, since, start, recap, progress };
         let takes_details = run.prepare(Some(facts.rules)).await?;
         let statuses = self.claim_and_pay(&mut run).await.transpose();
         let Some(statuses) = statuses else { return Ok(None) };
-        run.conclude(statuses, start, takes_details).await.map(Some)
+        run.conclude(statuses, takes_details).await.map(Some)
     }
 
     async fn claim_and_pay(&self, run: &mut Run<'_>) -> Result<Option<Vec<Status>>, SendError> {
@@ -154,6 +155,7 @@ impl Express {
             (_, false) => return Ok(None),
             (true, true) => {}
         }
+        run.note_start().await?;
         Ok(Some(run.pay(&bindings).await?))
     }
 
