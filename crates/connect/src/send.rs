@@ -17,7 +17,7 @@ use kestrel_client::{Error, Obstacle};
 use kestrel_files::{
     Directory, FileError, Input, PaymentFile, SendError, Sent, Status, Terms, write,
 };
-use kestrel_types::OFFER_LIFETIME_MS_MAX;
+use kestrel_types::{OFFER_LIFETIME_MS_MAX, TimelineId};
 use serde_json::{Value, json};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -47,11 +47,13 @@ struct Options {
     /// Whether any of the above was given.
     has_any: bool,
     format: Option<Format>,
+    after_recovery: Option<TimelineId>,
 }
 
 impl Options {
     fn of(uri: &Uri) -> Result<Self, Problem> {
         let mut query = Query::of(uri);
+        let after_recovery = query.take("after-recovery")?;
         let (format, has_any) = (query.take("format")?, !query.is_empty());
         let (lifetime_ms, settles) =
             (query.take("lifetime-ms")?, query.flag("settle")? == Some(true));
@@ -71,7 +73,7 @@ impl Options {
         };
         let (is_late, is_early) =
             (query.flag("late")? == Some(true), query.flag("early")? == Some(true));
-        query.finish().map(|()| Self { terms, is_late, is_early, has_any, format })
+        query.finish().map(|()| Self { terms, is_late, is_early, has_any, format, after_recovery })
     }
 }
 
@@ -101,7 +103,13 @@ impl Connector {
     }
 
     async fn carry_out(&self, body: &[u8], options: Options) -> Result<Reply, Problem> {
-        match self.read(body, &options.terms).await? {
+        let mut input = self.read(body, &options.terms).await?;
+        let files = match &mut input {
+            Input::Message(file) | Input::Instruction(file) => std::slice::from_mut(file),
+            Input::Instructions(files) => files,
+        };
+        files.iter_mut().for_each(|it| it.after_recovery = options.after_recovery);
+        match input {
             Input::Message(mut file) => {
                 file.is_late = options.is_late;
                 file.due.take_if(|_| options.is_early);

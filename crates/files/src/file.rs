@@ -6,18 +6,22 @@ use std::{
     sync::Arc,
 };
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use kestrel_client::Subject;
 use kestrel_sheet::SheetError;
 use kestrel_types::{
     AccountId, Amount, Currency, DETAILS_BYTES_MAX, MemberId, NoticeKind, Operation, PaymentId,
-    Reason, ReturnOf, Transfer,
+    Reason, ReturnOf, TimelineId, Transfer,
 };
 
 use crate::{
     details::GATHERED_BYTES_MAX,
     ids::{self, Aliases, IdSource},
 };
+
+/// An instruction in JSON counts as made this long before its time. The ledger's date has then usually passed it already,
+/// even if the ledger is idle or the sender's clock is fast, so it need not wait.
+pub(crate) const JSON_MARGIN: SignedDuration = SignedDuration::from_secs(60);
 
 /// A file that has passed every check that needs no ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +38,9 @@ pub struct PaymentFile {
     pub created: Option<Timestamp>,
     /// Whether its sender vouches that nothing which the ledger cannot show has paid any of it, whatever its date.
     pub is_late: bool,
+    /// The timeline with whose recovery its sender has reconciled it. Without that, a file from before the recovery pays
+    /// nothing new.
+    pub after_recovery: Option<TimelineId>,
     /// Whether it is CSV that no total has shown to be whole. It is then sent only if it was claimed before.
     pub lacks_total: bool,
     /// In the order of the file.
@@ -210,6 +217,11 @@ impl PaymentFile {
     /// Whether it is one instruction in JSON, which has no name to claim.
     pub(crate) fn is_json(&self) -> bool {
         self.format == "json"
+    }
+
+    /// The time that it states, which no attempt at it precedes.
+    pub(crate) fn instructed(&self) -> Option<Timestamp> {
+        self.created?.checked_add(if self.is_json() { JSON_MARGIN } else { SignedDuration::ZERO }).ok()
     }
 
     /// Whether it could pay twice, and so has its name claimed. An offer can end only once.

@@ -249,8 +249,9 @@ class Client(Reports):
         while late := [at for at, it in enumerate(results) if isinstance(it, errors.TooOld)]:
             try:
                 tried, named = named, since_time(self, since)
-            except errors.KestrelError:
-                break
+            except errors.KestrelError as error:
+                # Nothing shows yet that they are too old for the new floor.
+                return [error if at in late else it for at, it in enumerate(results)]
             if (named.token or 0) <= (tried.token or 0):
                 break
             again = send(late, named)

@@ -16,7 +16,7 @@ use kestrel_files::{
     Action, Directory, FileError, Item, PaymentFile, Sent, Status, Terms,
     write::{self, AccountDay},
 };
-use kestrel_types::{AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX};
+use kestrel_types::{AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX, TimelineId};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
@@ -65,10 +65,8 @@ enum Command {
         /// Write how each transaction stands: as CSV if the name ends in .csv, and else as a pacs.002.
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
-        /// Pay a file that is older than the retained history or the ledger's upgrade. What the ledger cannot show to be
-        /// paid may be paid again.
-        #[arg(long)]
-        late: bool,
+        #[command(flatten)]
+        vouched: Vouched,
     },
     /// Check a file and add it up. This connects only to look for a BIC.
     Check(Input),
@@ -84,6 +82,19 @@ enum Command {
         #[arg(long)]
         notification: bool,
     },
+}
+
+/// What the sender vouches for, where the ledger cannot know.
+#[derive(clap::Args)]
+struct Vouched {
+    /// Pay a file that is older than the retained history or the ledger's upgrade. What the ledger cannot show to be
+    /// paid may be paid again.
+    #[arg(long)]
+    late: bool,
+    /// Pay a file that is older than the recovery which began this timeline. A row that was refused before it may
+    /// settle now, so give this only if you have replaced none.
+    #[arg(long, value_name = "TIMELINE")]
+    after_recovery: Option<TimelineId>,
 }
 
 #[derive(clap::Args, Clone)]
@@ -174,8 +185,8 @@ pub(super) async fn run(
 ) -> Result<ExitCode> {
     let directory = directory.read(&connection)?;
     match command {
-        Command::Send { input, report, late } => {
-            send(input, report, late, &directory, &connection, json).await
+        Command::Send { input, report, vouched } => {
+            send(input, report, vouched, &directory, &connection, json).await
         }
         Command::Check(input) => {
             let path = input.file.display().to_string();
@@ -227,7 +238,7 @@ async fn with_bics(directory: &Directory, session: &Session) -> Result<Directory
 async fn send(
     input: Input,
     report: Option<PathBuf>,
-    late: bool,
+    vouched: Vouched,
     directory: &Directory,
     connection: &Connection,
     json: bool,
@@ -245,7 +256,7 @@ async fn send(
     }
     .context(UNSENT)?;
     drop(bytes);
-    file.is_late = late;
+    (file.is_late, file.after_recovery) = (vouched.late, vouched.after_recovery);
     let report = report.map(|to| Report::begin(to, &path)).transpose().context(UNSENT)?;
     let session = opened.map_or_else(|| connection.open(FIRST_MEMBER, json), Ok)?;
     let style =

@@ -154,7 +154,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         new_name,
         due,
         created,
-        is_late: false,
+        is_late: false, after_recovery: None,
         items,
         lacks_total: false,
         earliest: created.into_iter().chain(first_due).min(),

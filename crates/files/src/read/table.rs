@@ -49,7 +49,7 @@ pub(super) fn read(
         new_name: None,
         due: None,
         created: terms.created,
-        is_late: false,
+        is_late: false, after_recovery: None,
         lacks_total: terms.total.is_none(),
         items,
         earliest: terms.created,

@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use kestrel_client::{Client, Error};
 use kestrel_types::{Height, ReadToken};
 
-use super::SendError;
+use super::{SendError, floor::first_retained};
 use crate::{FileError, PaymentFile};
 
 /// Refuses a file whose dates the ledger has not reached, or whose earlier runs it may not retain. Returns the `since`
@@ -21,9 +21,9 @@ pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<ReadTok
         due.check(time_of(client, None).await?)?;
     }
     match file.is_late {
-        true => match below_floor(client).await? {
-            Height(0) => Ok(ReadToken(0)),
-            below => Ok(ReadToken::of_parent(&client.header(Some(below.next())).await?.0)),
+        true => match first_retained(client).await? {
+            first if first.height <= Height(1) => Ok(ReadToken(0)),
+            first => Ok(ReadToken::of_parent(&first)),
         },
         false => since(client, file).await,
     }
@@ -37,12 +37,12 @@ pub(super) fn in_future(created: Timestamp) -> SendError {
 }
 
 /// The checked token of the last block that is past retention, if the file was made after it.
-pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<ReadToken, SendError> {
+async fn since(client: &Client, file: &PaymentFile) -> Result<ReadToken, SendError> {
     match client.token_before(ledger_time(file.created.unwrap_or_default())).await {
         Err(Error::TooOld) => {}
         since => return Ok(since?),
     }
-    let retained = time_of(client, Some(below_floor(client).await?.next())).await?;
+    let retained = time(first_retained(client).await?.time);
     let why = match file.created {
         Some(created) => format!(
             "the file may date from {created:.0}, but the ledger recognises only payments since {retained:.0}, so \

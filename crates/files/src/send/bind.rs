@@ -83,6 +83,9 @@ impl Run<'_> {
         };
         let rows = self.file.items.iter().enumerate();
         let mut bindings: Vec<_> = rows.map(bind).collect::<Result<_, Error>>()?;
+        for at in Box::pin(self.unreconciled_rows()).await? {
+            bindings[at] = bindings[at].and(Err(Bar::Doubt(Doubt::Recovered(self.timeline))));
+        }
         for (at, bar) in Box::pin(self.lost_rows(contest)).await? {
             bindings[at] = Err(bar);
         }

@@ -10,7 +10,7 @@ use kestrel_types::{
     Transfer,
 };
 
-use super::{Common, READS_MAX, SendError, Sent, Status, age, status::UETR_ADVICE};
+use super::{Common, READS_MAX, SendError, Sent, Status, status::UETR_ADVICE};
 use crate::{
     Action, FileError, Item, Original, PaymentFile,
     known::Known,
@@ -65,12 +65,8 @@ impl<'a> Lookup<'a> {
     ) -> Result<(Payment, bool), Error> {
         let (payment, floor) = self.find_afresh(id, None, Need::Terms).await?;
         let Some(floor) = floor else { return Ok((payment, false)) };
-        let known = self.common.floor.lock().filter(|(height, _)| *height == floor);
-        let retained_from = match known {
-            Some((_, time)) => time,
-            None => self.common.read(Box::pin(age::time_of(self.client, Some(floor)))).await?,
-        };
-        *self.common.floor.lock() = Some((floor, retained_from));
+        let above = self.common.floors.above(self.client, Height(floor.0.saturating_sub(2)));
+        let retained_from = above.await?.retained_from;
         let created = created.filter(|it| *it >= retained_from).ok_or_else(may_be_anothers)?;
         let age_ms = created.duration_since(retained_from).as_millis();
         Ok((payment, age_ms < 2 * i128::from(OFFER_LIFETIME_MS_MAX)))

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::future::try_join;
+use futures_util::future::{join, try_join};
 use jiff::Timestamp;
 use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::{Header, Height, ReadToken, RulesVersion, TimelineId};
@@ -16,7 +16,8 @@ use tokio::sync::{Semaphore, watch};
 use super::{
     Common, Run, SendError, Sent, Status, age, check_paying_accounts,
     claim::{Content, Kind},
-    enquire,
+    enquire::{self, Lookup},
+    floor::{Floor, first_retained},
     history::SEARCHED_MAX,
     rivals::Rows,
     send_with,
@@ -58,9 +59,7 @@ struct Facts {
     rules: RulesVersion,
     /// No later block has an earlier date.
     date: Timestamp,
-    /// The `since` of whatever was made after `retained_from`.
-    since: ReadToken,
-    retained_from: Timestamp,
+    floor: Floor,
     /// The date of the last retained block from before rules 4. What is older is judged by its date.
     claimed_from: Timestamp,
 }
@@ -98,9 +97,9 @@ impl Express {
     async fn send_by(&self, facts: Facts, file: &PaymentFile) -> Result<Option<Sent>, SendError> {
         let (client, common, start) = (&self.client, &self.common, self.client.token());
         check_paying_accounts(client, common, &file.items).await?;
-        let is_retained = file.created.is_some_and(|it| it > facts.retained_from);
+        let is_retained = file.created.is_some_and(|it| it > facts.floor.retained_from);
         // This rules nothing out, but an id that is retained still gets its outcome.
-        let since = if is_retained { facts.since } else { ReadToken(0) };
+        let since = if is_retained { facts.floor.since } else { ReadToken(0) };
         let (operations, late, recap) = Default::default();
         let (timeline, progress) = (facts.timeline, &|_, _| {});
         let mut run =
@@ -125,10 +124,15 @@ impl Express {
                 return Ok(None);
             }
             claims.insert(0, name);
-            let mut answers = run.submit_rest(&claims, drop).await;
+            let (before, mut answers) = (self.client.token(), run.submit_rest(&claims, drop).await);
             match answers.remove(0) {
                 Err(Error::Conflict) => return Ok(None),
                 claimed => named_at = Some(claimed?.place.height),
+            }
+            // An earlier attempt made that claim, and a copy may have been paid since.
+            if named_at <= Some(before) {
+                Lookup::new(&self.client, &self.common).catch_up().await?;
+                named_at = Some(self.client.token());
             }
             answers
         } else {
@@ -145,7 +149,7 @@ impl Express {
         }
         // A date rules out older history only if no attempt is recorded before it.
         let created = file.created.unwrap_or(Timestamp::MIN);
-        // All that was acknowledged before the message first arrived lies below its name's claim.
+        // All that was acknowledged before the message arrived lies at or below that height.
         let is_clear = async {
             let Some(height) = named_at else { return Ok(true) };
             self.watch.clears(run, height).await
@@ -193,7 +197,9 @@ impl Express {
     async fn facts(&self) -> Result<Facts, Error> {
         let known = || self.facts.lock().filter(|it| it.timeline == self.client.timeline());
         if let Some(facts) = known() {
-            return Ok(facts);
+            // A run may have learned of a higher floor since.
+            let floor = self.common.floors.known(facts.timeline).unwrap_or(facts.floor);
+            return Ok(Facts { floor, ..facts });
         }
         let _reading = self.reading.lock().await;
         match known() {
@@ -204,7 +210,12 @@ impl Express {
 
     /// Follows what earlier releases have paid for the member, and never ends. Each failure goes to `report`.
     pub async fn watch(&self, report: impl Fn(&Error)) {
-        self.watch.keep(&self.client, report).await;
+        // A failure only leaves each account to be read when it first pays.
+        let listing = async {
+            self.facts().await?;
+            self.common.accounts.list(&self.client).await
+        };
+        _ = join(self.watch.keep(&self.client, report), listing).await;
     }
 
     /// Reads the ledger's rules, date and floor again. Call it every few seconds.
@@ -222,30 +233,27 @@ impl Express {
         let (timeline, (newest, _)) = (client.timeline(), client.header(Some(height)).await?);
         let before = before.filter(|it| it.timeline == timeline);
         let kept = match before {
-            Some(before) => client.header(Some(before.since.height().next().min(height))).await,
+            Some(before) => {
+                client.header(Some(before.floor.since.height().next().min(height))).await
+            }
             None => {
                 // A recovery may have lost accounts.
-                self.common.accounts.lock().clear();
+                self.common.accounts.forget();
                 client.learn_date().await.and(Err(Error::TooOld))
             }
         };
-        let (first, _) = match kept {
-            Err(Error::TooOld) => {
-                client.header(Some(age::below_floor(client).await?.next().min(height))).await?
-            }
-            kept => kept?,
+        let first = match kept {
+            Err(Error::TooOld) => first_retained(client).await?,
+            kept => kept?.0,
         };
-        let (since, retained_from) = match first.height {
-            Height(0 | 1) => (ReadToken(0), Timestamp::MIN),
-            _ => (ReadToken::of_parent(&first), age::time(first.time)),
-        };
+        let floor = self.common.floors.note(timeline, &first);
         let claimed_from = match before.filter(|it| it.rules >= RulesVersion::V4) {
             Some(before) => before.claimed_from,
             None => end_of_old_rules(client, &first, &newest).await?,
         };
         let date = age::time(newest.time).max(before.map_or(Timestamp::MIN, |it| it.date));
         let rules = newest.next_rules;
-        let facts = Facts { timeline, rules, date, since, retained_from, claimed_from };
+        let facts = Facts { timeline, rules, date, floor, claimed_from };
         Ok(*self.facts.lock().insert(facts))
     }
 }
@@ -255,7 +263,7 @@ impl Facts {
     fn suffice_for(&self, file: &PaymentFile) -> bool {
         let is_new = |created| {
             // One from the future is refused before it has claimed its name.
-            created > self.retained_from.max(self.claimed_from)
+            created > self.floor.retained_from.max(self.claimed_from)
                 && created < Timestamp::now() + LEAD_MAX / 2
         };
         let is_plain = !file.is_late && file.new_name.is_none();

@@ -1,5 +1,6 @@
 //! Sends a file's transactions, and finds out how each stands.
 
+mod accounts;
 mod admit;
 mod age;
 mod bind;
@@ -8,31 +9,34 @@ mod claim;
 mod ends;
 mod enquire;
 mod express;
+mod floor;
 mod history;
 mod old;
 mod operation;
 mod recorded;
+mod recovery;
 mod rivals;
 mod status;
 mod submit;
+mod trail;
 mod unclaimed;
 mod watch;
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{
-    AccountId, Currency, Height, MemberId, Operation, ReadToken, RulesVersion, TimelineId,
-};
-use parking_lot::Mutex;
+use kestrel_types::{Height, MemberId, Operation, ReadToken, RulesVersion, TimelineId};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::claim::is_of_late_offer;
 use self::{
+    accounts::{OwnAccounts, check_paying_accounts},
     admit::Admission,
     bind::{Bar, Binding},
+    floor::Floors,
     recorded::place_of_payment,
+    recovery::LastRecovery,
 };
 pub use self::{
     carry::Shortfall,
@@ -40,12 +44,10 @@ pub use self::{
     express::Express,
     status::{Doubt, Status},
 };
-use crate::{Action, FileError, Item, KnownPayments, PaymentFile, lookup::Barrier};
+use crate::{Action, FileError, KnownPayments, PaymentFile, lookup::Barrier};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
-/// The most paying accounts that a sender remembers.
-const ACCOUNTS_KNOWN_MAX: usize = 1 << 20;
 
 /// What became of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,26 +83,26 @@ struct Common {
     /// One permit for each run that may be looking up what earlier runs did. That takes several reads in turn, so with
     /// no such bound thousands of repeats would advance in step, and all be given up before any was done.
     recaps: Semaphore,
-    /// Accounts that are known to be the member's. Neither an owner nor a currency ever changes.
-    accounts: Mutex<HashSet<(AccountId, Currency)>>,
+    accounts: OwnAccounts,
     offers: Arc<KnownPayments>,
     barrier: Barrier,
-    /// The first retained block that a lookup was last told of, and its date.
-    floor: Mutex<Option<(Height, jiff::Timestamp)>>,
+    floors: Floors,
+    recovery: LastRecovery,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
     ends_late_offers: bool,
 }
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers, barrier, floor) = Default::default();
+        let (accounts, offers, barrier, floors, recovery) = Default::default();
         Self {
             reads: Semaphore::new(READS_MAX),
             recaps: Semaphore::new(2 * READS_MAX),
             accounts,
             offers,
             barrier,
-            floor,
+            floors,
+            recovery,
             ends_late_offers,
         }
     }
@@ -303,49 +305,4 @@ impl Run<'_> {
         };
         Ok(bindings.iter().enumerate().map(status).collect())
     }
-}
-
-/// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.
-async fn check_paying_accounts(
-    client: &Client,
-    common: &Common,
-    items: &[Item],
-) -> Result<(), SendError> {
-    let member = client.identity().member;
-    for Item { line, origin, .. } in items {
-        if let Some(named) = origin.sender.filter(|named| *named != member) {
-            let why =
-                format!("the debtor's bank is member {named}, but the key is member {member}'s");
-            return Err(FileError::At(*line, why).into());
-        }
-    }
-    let mut seen = HashSet::new();
-    let payers = items.iter().filter_map(|item| match item.action {
-        Action::Pay { ref transfer, currency, .. } => {
-            let key = (transfer.from, currency);
-            let is_new = !common.accounts.lock().contains(&key) && seen.insert(key);
-            is_new.then_some((item.line, transfer.from, currency))
-        }
-        _ => None,
-    });
-    let lookup = enquire::Lookup::new(client, common);
-    let check = async |(line, account, currency)| {
-        let why = match Box::pin(lookup.account(account)).await {
-            Ok(own) if own.owner == member && own.currency == currency => {
-                let mut known = common.accounts.lock();
-                if known.len() == ACCOUNTS_KNOWN_MAX {
-                    known.clear();
-                }
-                known.insert((account, currency));
-                return Ok(());
-            }
-            Ok(own) if own.owner == member => {
-                format!("the amount is in {currency}, but account {account} holds {}", own.currency)
-            }
-            Ok(_) | Err(Error::NotFound(_)) => format!("member {member} has no account {account}"),
-            Err(error) => return Err(error.into()),
-        };
-        Err(FileError::at(line, why).into())
-    };
-    stream::iter(payers).map(&check).buffered(READS_MAX).try_collect().await
 }

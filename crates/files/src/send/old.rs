@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use kestrel_client::{Error, Recorded};
 use kestrel_types::{Height, Operation, PaymentId, Place, RulesVersion};
 
-use super::{Run, SendError, age, claim, unclaimed::Link};
+use super::{Run, SendError, age, claim, floor::first_retained, unclaimed::Link};
 use crate::FileError;
 
 /// So many rows are sought. It is as many as release 0.3.0 claimed the ids of.
@@ -102,12 +102,12 @@ impl Run<'_> {
             if found.values().any(|it| it.decision.place < place) {
                 return Ok(true);
             }
-            let (oldest, _) = self.client.header(Some(self.since.height().next())).await?;
+            let oldest = first_retained(self.client).await?;
             upgraded.take_if(|_| oldest.rules >= RulesVersion::V4);
         }
         Ok(match Box::pin(self.find_unclaimed(upgraded)).await? {
             // Without a date, that may be the only reason.
-            Some(Link::Likeness) => self.created().map(|_| true)?,
+            Some(Link::Likeness | Link::Unreadable) => self.created().map(|_| true)?,
             link => link.is_some(),
         })
     }

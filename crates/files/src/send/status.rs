@@ -1,7 +1,7 @@
 //! How a transaction stands.
 
 use kestrel_client::{Decision, Error, Obstacle};
-use kestrel_types::{OfferEnd, Outcome, Place, Reason, Refusal};
+use kestrel_types::{OfferEnd, Outcome, Place, Reason, Refusal, TimelineId};
 
 use crate::Action;
 
@@ -48,6 +48,8 @@ pub enum Doubt {
     OtherCustomer,
     /// An equal payment was recorded under its id before this row claimed it.
     EarlierFile,
+    /// It is not recorded, and may have been refused or paid before the recovery that began this timeline.
+    Recovered(TimelineId),
 }
 
 impl Doubt {
@@ -66,6 +68,7 @@ impl Doubt {
             }
             Self::OtherCustomer => "Its id has also been sent with another party at the same bank.",
             Self::EarlierFile => "Its id was used for an equal payment, perhaps of another file.",
+            Self::Recovered(_) => "It is unpaid, but a recovery of the ledger may have lost its first outcome.",
         }
     }
 
@@ -88,6 +91,10 @@ impl Doubt {
                 "This run sent no row. If the file was never sent, or neither it nor the directory has changed since, \
                  give --late, which pays the rest under the same ids. If it has been edited or saved again, that could \
                  pay a row twice: check your statement, and put only the unpaid rows in a new file."
+            }
+            Self::Recovered(_) => {
+                "If you have replaced any of these rows, put only the others in a file with a new name and new ids. \
+                 CSV that was first made after the recovery needs only --created."
             }
             Self::OtherWay => {
                 "--report gives the place of what each id has paid. For a row with none, repeat it in the form that \
@@ -166,6 +173,10 @@ impl Status {
                 (why.iso20022().unwrap_or("NARR").into(), why.explanation().into())
             }
             Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
+            Self::Withheld(doubt @ Doubt::Recovered(timeline), _) => {
+                let advice = "Unless you have replaced it, send it again with the option after-recovery";
+                ("NARR".into(), format!("{} {advice}={timeline}.", doubt.explanation()))
+            }
             Self::Withheld(doubt, _) => {
                 ("AM05".into(), format!("{} It may have been paid before.", doubt.explanation()))
             }

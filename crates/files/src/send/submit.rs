@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use kestrel_client::{Decision, Error, Freshness, Obstacle};
 use kestrel_types::{BATCH_REQUESTS_MAX, Operation, Seq};
 
-use super::{Run, age, unclaimed::FILE_CLIENT};
+use super::{Run, unclaimed::FILE_CLIENT};
 
 /// The most operations that await their answers. Each has the client's deadline from when it joins them.
 const IN_FLIGHT_MAX: usize = 32_768;
@@ -83,8 +83,10 @@ impl Run<'_> {
             drop(sent);
             let (too_old, failures): (Vec<_>, Vec<_>) =
                 failures.into_iter().partition(|(_, error)| *error == Error::TooOld);
-            if !too_old.is_empty() && !Box::pin(self.follow_floor()).await {
-                too_old.into_iter().for_each(|(at, error)| answers[at] = Some(Err(error)));
+            if !too_old.is_empty()
+                && let Err(error) = Box::pin(self.follow_floor()).await
+            {
+                too_old.into_iter().for_each(|(at, _)| answers[at] = Some(Err(error.clone())));
             }
             match failures.first() {
                 None if !has_failed.get() => return answers.into_iter().flatten().collect(),
@@ -121,11 +123,15 @@ impl Run<'_> {
         }
     }
 
-    /// Raises `since` if the floor has risen and the file is still newer than it. Returns whether it did.
-    async fn follow_floor(&mut self) -> bool {
-        let before = self.since;
-        let now = age::since(self.client, self.file).await.ok();
-        self.since = now.filter(|it| it.height() > before.height()).unwrap_or(before);
-        self.since != before
+    /// Raises `since` if the floor has risen and the file is still newer than it. Otherwise it is [`Error::TooOld`].
+    async fn follow_floor(&mut self) -> Result<(), Error> {
+        let floor = self.common.floors.above(self.client, self.since.height()).await?;
+        if floor.since.height() <= self.since.height()
+            || self.file.created <= Some(floor.retained_from)
+        {
+            return Err(Error::TooOld);
+        }
+        self.since = floor.since;
+        Ok(())
     }
 }

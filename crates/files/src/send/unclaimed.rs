@@ -18,7 +18,7 @@ use kestrel_types::{
 };
 use tokio::time::timeout;
 
-use super::{READS_MAX, Run, age, history::SEARCHED_MAX};
+use super::{READS_MAX, Run, age, history::SEARCHED_MAX, trail::Trail};
 use crate::{
     Action,
     ids::{self, IdSource},
@@ -28,12 +28,14 @@ use crate::{
 pub(super) const FILE_CLIENT: u64 = (1 << 53) - 3;
 /// The feed is read backwards in spans that grow from this one.
 const FIRST_SPAN_BLOCKS: u64 = 256;
-/// A span from before the file was made is shortened once it has taken so many pages.
+/// A span from before the file's dates is shortened once it has taken so many pages.
 const SPAN_PAGES_MAX: usize = 4;
-/// A copy may be made later than its payment, so the feed before that is read too: for this long, and for so many pages.
-/// Without a bound, each file of a busy member would read its whole day or its whole history.
+/// An id that was made from the file's name links a payment of any age. So the feed before all of the file's dates is read
+/// too: for this long, and for so many pages. Without a bound, each such file would read the member's whole history.
 const FURTHER: Duration = Duration::from_millis(500);
 const FURTHER_PAGES_MIN: usize = 16;
+/// A search that has read so many pages records the newest span that it found clear, which later ones then skip.
+const PAGES_PER_RECORD: usize = 64;
 /// The most pages that are read above a lost block.
 const GAP_PAGES_MAX: usize = 4 * FURTHER_PAGES_MIN;
 /// An id is made again with so many of the file's names for one account, and as many for one amount.
@@ -46,7 +48,7 @@ pub(super) enum Link {
     Name,
     /// It is like a row, under another id.
     Likeness,
-    /// It may be in a block since the file's making that no replica holds.
+    /// It may be in a block since the file's first date that no replica holds.
     Unreadable,
 }
 
@@ -104,14 +106,10 @@ impl Run<'_> {
         if let Some(link) = self.search_index(&sought, &references).await? {
             return Ok(Some(link));
         }
-        let far_enough = match references.len() == file.items.len() {
-            _ if has_made_ids => None,
-            true => file.created,
-            false => file.earliest,
-        };
+        let needed_from = if references.len() == file.items.len() { file.created } else { file.earliest };
         let mut floor = self.since.height().next();
         loop {
-            match self.search_feed(&sought, far_enough, floor).await {
+            match self.search_feed(&sought, needed_from, has_made_ids, floor).await {
                 // The floor has risen, and the file's `since` stops all that it sends unless it is newer.
                 Err(Error::TooOld) if floor < age::below_floor(self.client).await?.next() => {
                     floor = age::below_floor(self.client).await?.next();
@@ -174,66 +172,76 @@ impl Run<'_> {
         Ok(links.into_iter().flatten().next())
     }
 
-    /// Reads the member's feed back to when the file was made, and [further](FURTHER) until that is `far_enough`. It is
+    /// Reads all of the member's feed back to `needed_from`, however long that takes, and perhaps [further](FURTHER). It is
     /// retained from `floor` on.
     async fn search_feed(
         &self,
         sought: &Sought<'_>,
-        far_enough: Option<Timestamp>,
+        needed_from: Option<Timestamp>,
+        goes_further: bool,
         floor: Height,
     ) -> Result<Option<Link>, Error> {
         let now = self.client.feed_from_now().await?.cursor();
-        let (mut end, mut span) = (now.height, FIRST_SPAN_BLOCKS);
-        // When the reading passed the file's making, and how many pages it has taken since.
-        let mut further = self.file.created.is_none().then(|| (Instant::now(), 0));
+        let (mut end, mut span, mut trail) = (now.height, FIRST_SPAN_BLOCKS, Trail::default());
+        // When the reading passed `needed_from`, and how many pages it had taken by then.
+        let mut further: Option<(Instant, usize)> = None;
         while end > floor
-            && further
-                .is_none_or(|(began, pages)| pages < FURTHER_PAGES_MIN || began.elapsed() < FURTHER)
+            && further.is_none_or(|(began, pages)| {
+                goes_further && (trail.pages < pages + FURTHER_PAGES_MIN || began.elapsed() < FURTHER)
+            })
         {
             let start = Height(end.0.saturating_sub(span)).max(floor);
-            let begins = Some(age::time_of(self.client, Some(start)).await?);
-            let is_older = further.is_some() || begins < self.file.created;
+            let is_older = further.is_some() || Some(age::time_of(self.client, Some(start)).await?) < needed_from;
             // Only a cursor from a replica names its timeline.
             let (mut cursor, mut pages) = (Cursor { height: start, ..now }, 0);
-            // A span is read forwards, so a full one would use the time up on its oldest part.
+            // A span is read forwards, so a full one would spend its time on blocks that are not needed.
             while cursor.height < end
                 && !(is_older && pages == SPAN_PAGES_MAX && start.next() < end)
             {
                 let Some((entries, next)) =
                     Box::pin(self.client.sent_under(0, cursor, end.previous())).await?
                 else {
-                    return match further {
-                        None => Ok(Some(Link::Unreadable)),
-                        // Waiting for the lost block has used up the time for reading any older ones.
-                        Some(_) => self.search_above_gap(sought, cursor, end).await,
+                    // Waiting for the lost block has used up the time for reading any older ones.
+                    return match is_older {
+                        false => Ok(Some(Link::Unreadable)),
+                        true => self.search_above_gap(sought, cursor, end, needed_from).await,
                     };
                 };
-                cursor = next;
                 if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
                     return Ok(Some(link));
                 }
-                pages += 1;
+                trail.note_page(&entries);
+                (cursor, pages) = (next, pages + 1);
             }
             if cursor.height < end {
                 span = (end.0 - start.0).div_ceil(8);
                 continue;
-            } else if begins < far_enough {
-                break;
             } else if is_older {
-                further.get_or_insert((Instant::now(), 0)).1 += pages;
+                further.get_or_insert((Instant::now(), trail.pages));
             }
-            (end, span) = (start, if pages > 1 && is_older { span } else { 4 * span });
+            end = trail.skip_clear(start);
+            span = match pages {
+                _ if end < start => FIRST_SPAN_BLOCKS,
+                // A long span could pass the record of a clear one.
+                2.. => span,
+                _ => 4 * span,
+            };
+        }
+        if let Some((id, record)) = trail.record(end..now.height, PAGES_PER_RECORD) {
+            // It only saves time.
+            _ = self.client.pay_in(self.timeline, self.client.checked_token(), id, record).await;
         }
         Ok(None)
     }
 
     /// Reads the blocks from the last one that is lost up to `end`. One is lost at or above `gap`, and they are found by
-    /// bisection.
+    /// bisection. A slow page looks like a lost block, so this fails unless it gets back to `needed_from`.
     async fn search_above_gap(
         &self,
         sought: &Sought<'_>,
         mut gap: Cursor,
         mut end: Height,
+        needed_from: Option<Timestamp>,
     ) -> Result<Option<Link>, Error> {
         let mut pages = 0;
         while gap.height.next() < end {
@@ -250,7 +258,8 @@ impl Run<'_> {
             }
             if cursor.height < end { gap = cursor } else { end = start }
         }
-        Ok(None)
+        let read_from = Some(age::time_of(self.client, Some(end)).await?);
+        Ok((read_from >= needed_from).then_some(Link::Unreadable))
     }
 
     fn link(&self, sought: &Sought<'_>, entry: &FeedEntry) -> Option<Link> {

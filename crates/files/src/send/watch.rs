@@ -26,7 +26,8 @@ use tokio::{
 };
 
 use super::{
-    Run, age, claim,
+    Run, age,
+    trail::{Trail, marked},
     unclaimed::{Gist, gist},
 };
 use crate::{Action, ids};
@@ -84,12 +85,7 @@ struct Reading<'a> {
     /// It has read the blocks from `start` up to `end`.
     start: Cell<Height>,
     end: Cell<Height>,
-    /// The newest block that has anything to mark.
-    last_marked: Cell<Option<Height>>,
-    /// The recorded clear spans that it has met.
-    clear: RefCell<Vec<Range<Height>>>,
-    /// How many it has read since it last recorded a span.
-    pages: Cell<usize>,
+    trail: RefCell<Trail>,
 }
 
 impl Watch {
@@ -116,7 +112,6 @@ impl Watch {
             end: now,
             read_at: begun,
         });
-        let (last_marked, clear, pages) = Default::default();
         let reading = Reading {
             watch: self,
             client,
@@ -125,9 +120,7 @@ impl Watch {
             floor: Cell::new(age::below_floor(client).await?.next()),
             start: Cell::new(now),
             end: Cell::new(now),
-            last_marked,
-            clear,
-            pages,
+            trail: RefCell::default(),
         };
         let span = Cell::new(Some(FIRST_SPAN_BLOCKS));
         let backwards = async {
@@ -237,14 +230,11 @@ impl Reading<'_> {
         let (start, end) = (self.start.get(), self.end.get().max(end));
         self.end.set(end);
         self.watch.seen.write().iter_mut().for_each(|it| (it.end, it.read_at) = (end, asked_at));
-        self.clear.borrow_mut().retain(|it| it.start < start);
-        // A span that was not read to its end may have left a mark below those that were.
-        let clear = self.last_marked.get().map_or(Height(0), Height::next).max(start)..end;
-        if self.pages.get() >= PAGES_PER_RECORD && !clear.is_empty() {
-            let (id, record) = claim::of_clear_span(clear);
+        let mut trail = self.trail.borrow_mut();
+        trail.forget_from(start);
+        if let Some((id, record)) = trail.record(start..end, PAGES_PER_RECORD) {
             // It only saves time, so its answer is not needed.
             drop(self.client.pay_in(self.timeline, self.client.checked_token(), id, record));
-            self.pages.set(0);
         }
         Ok(true)
     }
@@ -262,12 +252,7 @@ impl Reading<'_> {
             }
             Err(error) => return Err(error),
         };
-        let mut start = read_from;
-        while let Some(clear) =
-            self.clear.borrow().iter().find(|it| it.start < start && start <= it.end)
-        {
-            start = clear.start;
-        }
+        let start = self.trail.borrow_mut().skip_clear(read_from);
         self.start.set(start);
         let known_from = match start <= floor {
             true => None,
@@ -292,30 +277,18 @@ impl Reading<'_> {
             let page = self.client.sent_under(0, cursor, span.end.previous()).await?;
             let Some((entries, next)) = page else { return Ok(None) };
             entries.iter().for_each(|it| self.note(it));
+            self.trail.borrow_mut().note_page(&entries);
             (cursor, pages) = (next, pages + 1);
-            self.pages.update(|it| it + 1);
         }
         Ok(Some(pages))
     }
 
     fn note(&self, entry: &FeedEntry) {
-        let Some(request) = entry.sent.as_ref().map(|it| &it.request).filter(|it| it.seq.0 == 0)
-        else {
-            return;
-        };
-        let (operation, Some(id)) = (&request.operation, request.operation.payment_id()) else {
-            return;
-        };
-        self.clear.borrow_mut().extend(claim::clear_span(operation));
-        let is_unclaimed = operation.stated_currency().is_some();
-        if is_unclaimed || claim::sampled_id(operation).is_some() {
-            let marks =
-                [Some(Mark::Id(id)), gist(operation).filter(|_| is_unclaimed).map(Mark::Gist)];
-            let marks = marks.into_iter().flatten().map(|it| self.watch.hasher.hash_one(it));
-            if let Some(seen) = &mut *self.watch.seen.write() {
-                seen.marks.extend(marks);
-            }
-            self.last_marked.update(|it| it.max(Some(entry.place.height)));
+        let Some((id, operation)) = marked(entry) else { return };
+        let gist = gist(operation).filter(|_| operation.stated_currency().is_some());
+        let marks = [Mark::Id(id)].into_iter().chain(gist.map(Mark::Gist));
+        if let Some(seen) = &mut *self.watch.seen.write() {
+            seen.marks.extend(marks.map(|it| self.watch.hasher.hash_one(it)));
         }
     }
 }
