@@ -48,7 +48,9 @@ def refusals(member, count, pause_s=0.0):
         if response.replies[0].problem.code == problem_pb2.PROBLEM_CODE_OVERLOADED and not response.not_serving:
             refused.append((n, response.credit, response.replies[0].problem.detail))
     requests.put(None)
-    print(f"member {member}: {len(refused)} of {count} were refused for load. The first, with its credit: {refused[:1]}")
+    print(
+        f"member {member}: {len(refused)} of {count} were refused for load. The first, with its credit: {refused[:1]}"
+    )
     return len(refused)
 
 

@@ -1,7 +1,7 @@
 # Verdict under rules 9999: holds (files)
 """Two connectors keep running while a recovery loses some payments, and while the floor then passes them all.
 
-Promised: a lost payment that is sent again is made once, and a kept one is never made again. A reader that has seen
+Promised: a lost payment that is sent again, with the option for that, is made once, and a kept one is never made again. A reader that has seen
 lost messages is told so, whether it follows the stream or resumes it later.
 """
 
@@ -69,7 +69,9 @@ assert office.gained(201) == 200
 while office.newest_height() < int(cursors[-1].partition(":")[0]) + 5:
     office.next_height()
 
-assert send(payments("after") + kept + lost + lost) == {200}
+assert send(payments("after") + kept) == {200} and send(lost) == {409}
+reconciled = f"after-recovery={office.api(0, '/v1/clients/0')['timeline']}"
+assert send([(message, f"{query}&{reconciled}") for message, query in lost] + lost) == {200}
 paid = office.gained(201)
 faults += [f"{paid} cents are paid, and not 600"] * (paid != 600)
 follower.result(2 * PATIENCE_S)

@@ -9,7 +9,7 @@ no recovery.
 
 import shutil
 
-from files_kit import CONTROL, Office, interbank, pacs_002, pacs_008, tag, verdict
+from files_kit import CONTROL, Office, interbank, now, pacs_002, pacs_008, redated, tag, verdict
 from rust_kit import recover_from_the_last_of_three
 
 office = Office(replicas=3)
@@ -20,18 +20,15 @@ if not CONTROL:
 for _ in range(3):
     office.next_height()
 
-offer = pacs_008("A", [interbank(tag("EndToEndId", "A") + tag("TxId", "A-1"), "500.00", 101, 1, 201, 2)])
+offer = redated(pacs_008("A", [interbank(tag("EndToEndId", "A") + tag("TxId", "A-1"), "500.00", 101, 1, 201, 2)]))
 office.sent("offer.xml", offer, 1)
 office.sent("yes.xml", pacs_002("S", [tag("OrgnlTxId", "A-1") + tag("TxSts", "ACCP")]), 2)
 assert office.gained(201) == 50_000
 reports = [office.send("offer.xml", offer, 1)[0] for _ in range(3)]
 
-wages = "from,to,amount\n102,202,10.00\n102,202,20.00\n"
-office.sent("wages.csv", wages, 1, "--message-id wages --count 2 --total 30.00")
-runs = [
-    office.send("wages.csv", wages + "102,202,40.00\n", 1, "--message-id wages --count 3 --total 70.00")[0]
-    for _ in range(3)
-]
+wages, named = "from,to,amount\n102,202,10.00\n102,202,20.00\n", f"--message-id wages --created {now()}"
+office.sent("wages.csv", wages, 1, f"{named} --count 2 --total 30.00")
+runs = [office.send("wages.csv", wages + "102,202,40.00\n", 1, f"{named} --count 3 --total 70.00")[0] for _ in range(3)]
 paid = office.gained(202)
 verdict(
     any(reports) and f"repeats of a pacs.008 whose offer was accepted exit with {reports}",

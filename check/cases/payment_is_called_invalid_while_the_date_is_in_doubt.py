@@ -35,7 +35,9 @@ assert not site.ask("date show")["is_known"]
 since = datetime.fromtimestamp(int(before if IS_CONTROL else time.time() - 1), UTC)
 body = transfer(101, 201, 7, payment_id=new_id(), since_time_us=int(since.timestamp()) * 10**6)
 print("HTTP:", answer := site.call(1, "/v1/transfers", body, 1))
-code, _ = site.attempt(f"transfer --from 101 --to 201 --amount 7 --id {new_id()} --since {since:%FT%TZ} --deadline-ms 4000", 1)
+code, _ = site.attempt(
+    f"transfer --from 101 --to 201 --amount 7 --id {new_id()} --since {since:%FT%TZ} --deadline-ms 4000", 1
+)
 with kestrel.Client(kestrel.Profile.load(site.dir / "cluster.toml"), site.key(1).read_text(), deadline_s=4) as bank:
     try:
         end = bank.pay(new_id(), kestrel.Transfer(101, 201, 7), since=since)

@@ -221,7 +221,9 @@ impl PaymentFile {
 
     /// The time that it states, which no attempt at it precedes.
     pub(crate) fn instructed(&self) -> Option<Timestamp> {
-        self.created?.checked_add(if self.is_json() { JSON_MARGIN } else { SignedDuration::ZERO }).ok()
+        self.created?
+            .checked_add(if self.is_json() { JSON_MARGIN } else { SignedDuration::ZERO })
+            .ok()
     }
 
     /// Whether it could pay twice, and so has its name claimed. An offer can end only once.

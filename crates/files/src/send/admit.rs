@@ -8,7 +8,7 @@ use kestrel_types::Place;
 
 use super::{
     Doubt, Run, SendError,
-    claim::{Content, Kind, Version},
+    claim::{self, Content, Kind, Version},
     old::Past,
 };
 use crate::{Action, FileError};
@@ -119,7 +119,7 @@ impl Run<'_> {
     ) -> Result<Result<Place, Doubt>, Error> {
         self.claim_late_run().await?;
         if let (Some(old), Some(new)) = (&self.file.message_id, &self.file.new_name)
-            && self.try_claim(content.renaming(old, new)).await?.is_none()
+            && !self.try_claims(&claim::of_payers(&self.file.items, old, new)).await?
         {
             return Ok(Err(Doubt::WrongName));
         }

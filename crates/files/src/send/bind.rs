@@ -33,8 +33,33 @@ impl Run<'_> {
         }
     }
 
+    /// Whether the ledger has recorded all of these claims.
+    pub(super) async fn try_claims(&mut self, claims: &[Operation]) -> Result<bool, Error> {
+        let mut has_all = true;
+        for answer in self.submit_rest(claims, drop).await {
+            match answer {
+                Err(Error::Conflict) => has_all = false,
+                answer => _ = answer?,
+            }
+        }
+        Ok(has_all)
+    }
+
+    /// The claim of a message's name shows only its first payer. These keep a copy that has only its other payers' rows
+    /// from passing for another customer's message, and from being paid under a new name.
+    pub(super) async fn claim_further_payers(&mut self) -> Result<(), Error> {
+        let file = self.file;
+        if let (true, Some(name), None) = (file.can_be_renamed(), &file.message_id, &file.new_name)
+        {
+            // A conflict is with a copy that an earlier release let through, and must not bar the original.
+            self.try_claims(&claim::of_payers(&file.items, name, name)[1..]).await?;
+        }
+        Ok(())
+    }
+
     /// Claims each id under which the ledger could take two payments for one, or one for two.
     pub(super) async fn claim_rows(&mut self, versions: &[Version]) -> Result<Vec<Binding>, Error> {
+        Box::pin(self.claim_further_payers()).await?;
         let ceded = Box::pin(self.ceded_rows()).await?;
         let answers = self.submit_rest(&self.row_claims(&ceded), drop).await;
         self.bindings(answers, &ceded, versions).await

@@ -4,7 +4,7 @@
 //! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
-use std::ops::Range;
+use std::{collections::HashSet, ops::Range};
 
 use kestrel_client::Error;
 use kestrel_types::{AccountId, Amount, Height, Operation, PaymentId, Place, Seq, Transfer};
@@ -69,12 +69,6 @@ impl Content {
         items.iter().any(|item| payer(item) == self.payer)
     }
 
-    /// The claim that this payer's message is sent under `new_name`, and so never under a third.
-    pub(super) fn renaming(&self, old_name: &str, new_name: &str) -> Operation {
-        let id = PaymentId::from_name(&format!("renamed\0{old_name}\0{}", self.payer));
-        claim(id, format!("renamed {}", digest([new_name])))
-    }
-
     /// The claim that this is the content of `name` after so many earlier versions.
     pub(super) fn claim(&self, name: &str, version: usize, kind: Kind) -> Operation {
         let Self { count, written, paid, payer } = self;
@@ -117,6 +111,15 @@ impl Run<'_> {
         }
         Ok(claims)
     }
+}
+
+/// For each payer of the rows, the claim that its part of the message `old_name` is sent under `new_name`, and so never
+/// under a third. That of the first row comes first.
+pub(super) fn of_payers(items: &[Item], old_name: &str, new_name: &str) -> Vec<Operation> {
+    let (mut seen, reference) = (HashSet::new(), format!("renamed {}", digest([new_name])));
+    let firsts = items.iter().filter(|it| seen.insert(it.origin.written.split('\0').next()));
+    let id = |item| PaymentId::from_name(&format!("renamed\0{old_name}\0{}", payer(item)));
+    firsts.map(|item| claim(id(item), reference.clone())).collect()
 }
 
 /// The claim that a row's id stands for these parties, and a `TxId` for this text and date too.
@@ -269,8 +272,8 @@ mod tests {
             let terms = Terms { message_id: message_id.map(String::from), ..Terms::default() };
             PaymentFile::read(bytes, &directory, &terms).unwrap().items
         };
-        let wages =
-            Content::of(&read(include_bytes!("../../../../docs/files/wages.csv"), Some("wages")));
+        let rows = read(include_bytes!("../../../../docs/files/wages.csv"), Some("wages"));
+        let wages = Content::of(&rows);
         let offer = read(include_bytes!("../../../../docs/files/pacs.008.xml"), None);
         let place = Place { height: kestrel_types::Height(1), index: 0 };
         for (kind, word) in
@@ -297,7 +300,7 @@ mod tests {
         message.message_id = Some("1".into());
         let claims = [
             wages.claim("wages", 0, Kind::Cleared),
-            wages.renaming("1", "2"),
+            of_payers(&rows, "1", "2").remove(0),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
             of_alias(&with_both, with_both.id_without_uetr().unwrap()),

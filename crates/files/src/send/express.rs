@@ -129,6 +129,7 @@ impl Express {
                 Err(Error::Conflict) => return Ok(None),
                 claimed => named_at = Some(claimed?.place.height),
             }
+            Box::pin(run.claim_further_payers()).await?;
             // An earlier attempt made that claim, and a copy may have been paid since.
             if named_at <= Some(before) {
                 Lookup::new(&self.client, &self.common).catch_up().await?;
