@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use kestrel_files::{Directory, Input, PaymentFile, Status, Terms, write};
+use kestrel_files::{Directory, Input, PaymentFile, Sent, Status, Terms, write};
 use kestrel_types::{MemberId, Place};
 
 macro_rules! examples {
@@ -29,10 +29,11 @@ fn check(read: impl Fn() -> Option<Vec<PaymentFile>>) -> bool {
     for file in files.iter().flatten() {
         file.items.iter().for_each(|item| _ = (item.action.money(), item.check_details()));
         let statuses = Vec::from_iter(file.items.iter().map(|_| Status::Settled(Place::default())));
+        let sent = Sent { statuses, payers: Vec::new(), repeats: 0, shortfall: None };
         let (mut xml, mut table) = (Vec::new(), Vec::new());
-        write::pacs_002(&mut xml, file, &statuses, Default::default()).expect("it is in memory");
+        write::pacs_002(&mut xml, file, &sent, Default::default()).expect("it is in memory");
         roxmltree::Document::parse(str::from_utf8(&xml).expect("it is text")).expect("it is XML");
-        write::csv_report(&mut table, file, &statuses).expect("it is in memory");
+        write::csv_report(&mut table, file, &sent.statuses).expect("it is in memory");
         let rows = csv::Reader::from_reader(&table[..]).into_byte_records();
         let rows = rows.collect::<Result<Vec<_>, _>>().expect("each has every column");
         assert_eq!(rows.len(), file.items.len());

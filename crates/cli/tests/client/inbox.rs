@@ -116,12 +116,12 @@ async fn notices_about_an_offer_cost_its_lookups_nothing() {
     let cluster = launch(1).await;
     let ((payer, of_payer), (payee, of_payee)) =
         (patient(&cluster, BANK).await, patient(&cluster, PAYEE).await);
-    payer.pay(id("T-1"), offer("T-1")).await.unwrap();
+    assert_eq!(payer.pay(id("T-1"), offer("T-1")).await.unwrap().outcome, Outcome::Settled);
     let kind = NoticeKind::Information;
     let notice = Notice { to: PAYEE, payer: BANK, payment_id: id("T-1"), kind, reason: None };
     try_join_all((0..3000).map(|it| payer.pay(id(it), notice.into()))).await.unwrap();
     let start = now(&payee).await;
-    payee.accept(BANK, id("T-1")).await.unwrap();
+    assert_eq!(payee.accept(BANK, id("T-1")).await.unwrap().outcome, Outcome::Settled);
 
     let [end] = &read(&payee, start, now(&payee).await).await[..] else { panic!() };
     assert_eq!(end["transaction_id"], "T-1");
@@ -175,7 +175,7 @@ async fn a_lost_block_does_not_keep_returns_from_the_stream() {
     for it in 0..2 {
         let received = payee.received(id(it), None, Freshness::Linearizable).await.unwrap();
         let back = received.returning(Amount(5), "AC04".parse().unwrap());
-        payee.return_payment(id(it), back).await.unwrap();
+        assert_eq!(payee.return_payment(id(it), back).await.unwrap().outcome, Outcome::Settled);
     }
     let (reader, calls) = counted(&cluster, BANK, Duration::from_secs(2)).await;
     calls.is_lost.store(true, SeqCst);
@@ -192,7 +192,7 @@ async fn credits_to_many_accounts_take_few_reads() {
     let (payer, (payee, calls)) = (cluster.client(BANK).unwrap(), patient(&cluster, PAYEE).await);
     let (start, mut paid) = (now(&payee).await, 0);
     for is_payroll in [true, false] {
-        let transfer = |it| {
+        let transfer = |it: u64| {
             let from = if is_payroll { 1000 } else { 1000 + it };
             Operation::Transfer(Transfer::new(AccountId(from), AccountId(2000 + it), Amount(1)))
         };

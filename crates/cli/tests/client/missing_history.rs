@@ -77,7 +77,7 @@ async fn launch() -> (Cluster, Profile) {
     let mut profile = cluster.profile_at(0);
     for id in cluster.ids().filter(|id| Some(*id) != farthest) {
         let replica = &mut profile.replicas[id.index()];
-        replica.address = without_history(&cluster, id, &replica.address).await;
+        replica.address = proxy(&cluster, id, &replica.address, without_history).await;
     }
     (cluster, profile)
 }
@@ -126,7 +126,7 @@ async fn a_block_counts_as_lost_only_if_most_voters_lack_it() {
         let mut profile = cluster.profile_at(0);
         for (id, replica) in cluster.ids().zip(&mut profile.replicas) {
             replica.address = match id.index() < lacking {
-                true => without_history(&cluster, id, &replica.address).await,
+                true => proxy(&cluster, id, &replica.address, without_history).await,
                 false => silent.local_addr().unwrap().to_string(),
             };
         }

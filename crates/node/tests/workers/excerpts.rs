@@ -59,6 +59,10 @@ fn an_excerpt_shows_what_the_whole_block_does() {
                         PaymentQuery { reader, name, payer: None, from, with_notices: true };
                     let page = skimming.find_payments(query).unwrap();
                     assert_eq!(page, decoding.find_payments(query).unwrap());
+                    let bare =
+                        skimming.find_payments(PaymentQuery { with_notices: false, ..query });
+                    let others = page.events.iter().filter(|it| it.event.notice().is_none());
+                    assert!(page.more || bare.unwrap().events.iter().eq(others));
                     found += page.entries.len() + page.events.len();
                 }
             }
