@@ -53,6 +53,7 @@ impl Client {
         id: PaymentId,
         operation: Operation,
     ) -> Result<Decision, Error> {
+        Box::pin(self.check_aliases(id, &operation)).await?;
         self.submit_since(None, since, 0, Seq(0), operation.with_id(id)).await
     }
 

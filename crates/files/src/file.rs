@@ -6,14 +6,22 @@ use std::{
     sync::Arc,
 };
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
+use kestrel_client::Subject;
 use kestrel_sheet::SheetError;
 use kestrel_types::{
     AccountId, Amount, Currency, DETAILS_BYTES_MAX, MemberId, NoticeKind, Operation, PaymentId,
-    Reason, ReturnOf, Transfer,
+    Reason, ReturnOf, TimelineId, Transfer,
 };
 
-use crate::{details::GATHERED_BYTES_MAX, ids::IdSource};
+use crate::{
+    details::GATHERED_BYTES_MAX,
+    ids::{self, Aliases, IdSource},
+};
+
+/// An instruction in JSON counts as made this long before its time. The ledger's date has then usually passed it already,
+/// even if the ledger is idle or the sender's clock is fast, so it need not wait.
+pub(crate) const JSON_MARGIN: SignedDuration = SignedDuration::from_secs(60);
 
 /// A file that has passed every check that needs no ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +38,9 @@ pub struct PaymentFile {
     pub created: Option<Timestamp>,
     /// Whether its sender vouches that nothing which the ledger cannot show has paid any of it, whatever its date.
     pub is_late: bool,
+    /// The timeline with whose recovery its sender has reconciled it. Without that, a file from before the recovery pays
+    /// nothing new.
+    pub after_recovery: Option<TimelineId>,
     /// Whether it is CSV that no total has shown to be whole. It is then sent only if it was claimed before.
     pub lacks_total: bool,
     /// In the order of the file.
@@ -65,8 +76,7 @@ pub(crate) struct Origin {
     /// Its payer, payee, references and date as the file has them, parted by NUL. Claims hold a digest of this, so it
     /// must never change.
     pub(crate) written: String,
-    /// If it has both a UETR and a `TxId`, the id that the `TxId` alone would have given it.
-    pub(crate) id_without_uetr: Option<PaymentId>,
+    pub(crate) aliases: Aliases,
     /// The member that the file names as the debtor's bank, if it does so by id.
     pub(crate) sender: Option<MemberId>,
     /// The account that stands for the paying one in an id, if that is another.
@@ -204,9 +214,14 @@ impl PaymentFile {
         self.format == "csv"
     }
 
-    /// Whether it is one instruction in JSON, which has no name and no claims.
+    /// Whether it is one instruction in JSON, which has no name to claim.
     pub(crate) fn is_json(&self) -> bool {
         self.format == "json"
+    }
+
+    /// The time that it states, which no attempt at it precedes.
+    pub(crate) fn instructed(&self) -> Option<Timestamp> {
+        self.created?.checked_add(if self.is_json() { JSON_MARGIN } else { SignedDuration::ZERO }).ok()
     }
 
     /// Whether it could pay twice, and so has its name claimed. An offer can end only once.
@@ -250,6 +265,19 @@ impl Item {
             deadline: None,
             origin: Origin::default(),
         }
+    }
+
+    /// With the aliases that it has under this name.
+    pub(crate) fn named(mut self, subject: Subject, name: &str) -> Self {
+        self.origin.aliases = Aliases::of(subject, Some(name), self.id);
+        self
+    }
+
+    /// If it is a payment with both a UETR and a `TxId`, the id that the `TxId` alone would have given it.
+    pub(crate) fn id_without_uetr(&self) -> Option<PaymentId> {
+        let name =
+            self.names.transaction.as_ref().filter(|_| matches!(self.action, Action::Pay { .. }));
+        ids::of_transaction(name?).filter(|it| *it != self.id)
     }
 
     /// Fails if its details are too long for a payment.

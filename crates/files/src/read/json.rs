@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use jiff::{SignedDuration, Timestamp};
+use kestrel_client::Subject;
 use kestrel_types::{
     Amount, Currency, MemberId, NoticeKind, OFFER_LIFETIME_MS_MAX, PaymentId, Reason, ReturnOf,
 };
@@ -16,13 +17,11 @@ use super::{
 use crate::{
     Action, Directory, FileError, Item, Names, Original, PaymentFile, details,
     directory::{self, Resolved},
+    file::JSON_MARGIN,
     ids,
     write::{identifier, uetr, unhyphenated},
 };
 
-/// An instruction counts as made this long before its time. The ledger's date has then usually passed it already, even
-/// if the ledger is idle or the sender's clock is fast, so it need not wait.
-const MARGIN: SignedDuration = SignedDuration::from_secs(60);
 /// The most characters in a name, and in a line of remittance text.
 const TEXT_CHARS_MAX: usize = 140;
 
@@ -162,14 +161,14 @@ impl Instruction {
         item.check_details().map_err(|_| {
             format!("its parties and texts take over {} bytes", kestrel_types::DETAILS_BYTES_MAX)
         })?;
-        let created = instructed.and_then(|it| it.checked_sub(MARGIN).ok());
+        let created = instructed.and_then(|it| it.checked_sub(JSON_MARGIN).ok());
         Ok(PaymentFile {
             format: "json".into(),
             message_id: None,
             new_name: None,
             due: None,
             created,
-            is_late: false,
+            is_late: false, after_recovery: None,
             lacks_total: false,
             items: vec![item],
             earliest: created,
@@ -193,7 +192,7 @@ impl Payment {
         let names = Names {
             instruction: None,
             end_to_end: reference.filter(|it| identifier(it).is_some()).map(String::from),
-            transaction: Some(self.id).filter(|it| it.parse::<PaymentId>().is_err()),
+            transaction: Some(self.id.clone()).filter(|it| it.parse::<PaymentId>().is_err()),
         };
         let mut elements = json!({
             "PmtId": { "EndToEndId": names.end_to_end, "TxId": names.transaction, "UETR": uetr(id) },
@@ -205,7 +204,11 @@ impl Payment {
         let deadline = lifetime.and_then(|it| instructed.checked_add(it).ok());
         let action = Action::Pay { transfer, currency, lifetime_ms };
         Ok((
-            Item { deadline, details: encode(elements), ..item(id, names, action) },
+            Item {
+                deadline,
+                details: encode(elements),
+                ..item(id, names, action).named(Subject::Payment, &self.id)
+            },
             Some(instructed),
         ))
     }
@@ -267,7 +270,8 @@ impl Return {
             "RtrRsnInf": { "AddtlInf": lines(self.text.as_deref(), 105) },
         }));
         let action = Action::Return { payer, of, amount, currency, original };
-        let item = item(ids::of_return(payment_id, &name), names, action);
+        let item = item(ids::of_return(payment_id, &name), names, action)
+            .named(Subject::Return(payment_id), &self.id);
         Ok((Item { details, ..item }, Some(time(&self.instructed)?)))
     }
 }
@@ -292,7 +296,8 @@ impl Notice {
             self.reason.as_deref().map(|it| reason(Some(it))).transpose()?,
         );
         let action = Action::Notice { kind, payment_id, to, reason, original: Original::default() };
-        let item = item(ids::of_notice(kind, payment_id, &name), Names::default(), action);
+        let item = item(ids::of_notice(kind, payment_id, &name), Names::default(), action)
+            .named(Subject::Notice(kind, payment_id), &self.id);
         Ok((Item { details, ..item }, Some(time(&self.instructed)?)))
     }
 }

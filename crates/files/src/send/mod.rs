@@ -1,5 +1,6 @@
 //! Sends a file's transactions, and finds out how each stands.
 
+mod accounts;
 mod admit;
 mod age;
 mod bind;
@@ -8,39 +9,45 @@ mod claim;
 mod ends;
 mod enquire;
 mod express;
+mod floor;
 mod history;
 mod old;
 mod operation;
 mod recorded;
+mod recovery;
+mod rivals;
 mod status;
 mod submit;
+mod trail;
 mod unclaimed;
 mod watch;
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{
-    AccountId, Currency, Height, MemberId, Operation, ReadToken, RulesVersion, TimelineId,
-};
-use parking_lot::Mutex;
+use kestrel_types::{Height, MemberId, Operation, ReadToken, RulesVersion, TimelineId};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::claim::is_of_late_offer;
-use self::{admit::Admission, bind::Binding, recorded::place_of_payment};
+use self::{
+    accounts::{OwnAccounts, check_paying_accounts},
+    admit::Admission,
+    bind::{Bar, Binding},
+    floor::Floors,
+    recorded::place_of_payment,
+    recovery::LastRecovery,
+};
 pub use self::{
     carry::Shortfall,
     claim::LATE_CLIENT,
     express::Express,
     status::{Doubt, Status},
 };
-use crate::{Action, FileError, Item, KnownPayments, PaymentFile, lookup::Barrier};
+use crate::{Action, FileError, KnownPayments, PaymentFile, lookup::Barrier};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
-/// The most paying accounts that a sender remembers.
-const ACCOUNTS_KNOWN_MAX: usize = 1 << 20;
 
 /// What became of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,26 +83,26 @@ struct Common {
     /// One permit for each run that may be looking up what earlier runs did. That takes several reads in turn, so with
     /// no such bound thousands of repeats would advance in step, and all be given up before any was done.
     recaps: Semaphore,
-    /// Accounts that are known to be the member's. Neither an owner nor a currency ever changes.
-    accounts: Mutex<HashSet<(AccountId, Currency)>>,
+    accounts: OwnAccounts,
     offers: Arc<KnownPayments>,
     barrier: Barrier,
-    /// The first retained block that a lookup was last told of, and its date.
-    floor: Mutex<Option<(Height, jiff::Timestamp)>>,
+    floors: Floors,
+    recovery: LastRecovery,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
     ends_late_offers: bool,
 }
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers, barrier, floor) = Default::default();
+        let (accounts, offers, barrier, floors, recovery) = Default::default();
         Self {
             reads: Semaphore::new(READS_MAX),
             recaps: Semaphore::new(2 * READS_MAX),
             accounts,
             offers,
             barrier,
-            floor,
+            floors,
+            recovery,
             ends_late_offers,
         }
     }
@@ -287,62 +294,15 @@ impl Run<'_> {
         self.late.binary_search(&row).is_ok()
     }
 
-    /// Each row as a conflict. One that has lost a claim has the place of what its id or its `TxId` has paid.
+    /// Each row as a conflict. One that has lost a claim has the place of what its id or an alias has paid.
     async fn withhold(&self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
-        let lost = (0..bindings.len()).filter(|at| bindings[*at].is_err());
-        let bare =
-            lost.clone().filter_map(|at| Some((at, self.file.items[at].origin.id_without_uetr?)));
-        let mut found = self.find_many(bare.collect(), true).await?;
-        found.extend(self.find_many(self.ids_of(lost), true).await?);
-        let status = |(at, binding): (usize, &Binding)| {
-            let doubt = binding.err().unwrap_or(Doubt::UsedId);
-            Status::Withheld(doubt, found.get(&at).and_then(place_of_payment))
+        let lost = Vec::from_iter((0..bindings.len()).filter(|at| bindings[*at].is_err()));
+        let places = self.places_of(&lost).await?;
+        let status = |(at, binding): (usize, &Binding)| match binding {
+            Ok(_) => Status::Withheld(Doubt::UsedId, None),
+            Err(Bar::Doubt(doubt)) => Status::Withheld(*doubt, places.get(&at).copied()),
+            Err(Bar::TooOld) => Status::Unknown(Error::TooOld),
         };
         Ok(bindings.iter().enumerate().map(status).collect())
     }
-}
-
-/// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.
-async fn check_paying_accounts(
-    client: &Client,
-    common: &Common,
-    items: &[Item],
-) -> Result<(), SendError> {
-    let member = client.identity().member;
-    for Item { line, origin, .. } in items {
-        if let Some(named) = origin.sender.filter(|named| *named != member) {
-            let why =
-                format!("the debtor's bank is member {named}, but the key is member {member}'s");
-            return Err(FileError::At(*line, why).into());
-        }
-    }
-    let mut seen = HashSet::new();
-    let payers = items.iter().filter_map(|item| match item.action {
-        Action::Pay { ref transfer, currency, .. } => {
-            let key = (transfer.from, currency);
-            let is_new = !common.accounts.lock().contains(&key) && seen.insert(key);
-            is_new.then_some((item.line, transfer.from, currency))
-        }
-        _ => None,
-    });
-    let lookup = enquire::Lookup::new(client, common);
-    let check = async |(line, account, currency)| {
-        let why = match Box::pin(lookup.account(account)).await {
-            Ok(own) if own.owner == member && own.currency == currency => {
-                let mut known = common.accounts.lock();
-                if known.len() == ACCOUNTS_KNOWN_MAX {
-                    known.clear();
-                }
-                known.insert((account, currency));
-                return Ok(());
-            }
-            Ok(own) if own.owner == member => {
-                format!("the amount is in {currency}, but account {account} holds {}", own.currency)
-            }
-            Ok(_) | Err(Error::NotFound(_)) => format!("member {member} has no account {account}"),
-            Err(error) => return Err(error.into()),
-        };
-        Err(FileError::at(line, why).into())
-    };
-    stream::iter(payers).map(&check).buffered(READS_MAX).try_collect().await
 }
