@@ -10,6 +10,7 @@ mod events;
 mod failover;
 mod flood;
 mod impostor;
+mod inbox;
 mod missing_history;
 mod notices;
 mod numbering;
