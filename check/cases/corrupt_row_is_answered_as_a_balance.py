@@ -5,8 +5,8 @@ Promised (docs/architecture.md): a corrupt row stops its replica before any answ
 The fault is a write to /proc/PID/mem of this script's own replica. With --control no bit flips.
 """
 
+import contextlib
 import re
-import signal
 import struct
 from pathlib import Path
 
@@ -15,15 +15,9 @@ from known_kit import IS_CONTROL, Site, verdict
 
 AMOUNT, BIT, PAGE_BYTES, ROW_BYTES = 12_345_677, 1 << 40, 4096, 64
 BALANCE = OPENING + AMOUNT
-site = Site(replicas=1).open()
-assert site.pay(0, 1, AMOUNT)["verdict"] == "settled"
-site.stop(0, how=signal.SIGTERM)
-site.start(0)
-assert site.ready(0) and site.received(205) == AMOUNT
-process = Path(f"/proc/{site.running[0].pid}")
 
 
-def resident_pages():
+def resident_pages(process):
     with open(process / "pagemap", "rb") as pages:
         for span, access, *_ in map(str.split, (process / "maps").read_text().splitlines()):
             first, end = (int(it, 16) // PAGE_BYTES for it in span.split("-"))
@@ -33,21 +27,31 @@ def resident_pages():
                 yield from ((first + nth) * PAGE_BYTES for nth, (entry,) in enumerate(entries) if entry >> 63)
 
 
-flipped = 0
-with site.paused(0), open(process / "mem", "r+b", buffering=0) as memory:
-    for address in resident_pages():
-        memory.seek(address)
-        page = memory.read(PAGE_BYTES)
-        for found in re.finditer(re.escape(struct.pack("q", BALANCE)), page):
-            row = found.start() // ROW_BYTES * ROW_BYTES
-            if struct.pack("Q", 205) in page[row : row + ROW_BYTES] and not IS_CONTROL:
-                memory.seek(address + found.start())
-                flipped += bool(memory.write(struct.pack("q", BALANCE ^ BIT)))
-assert flipped or IS_CONTROL
+def flip(process):
+    """Gives how many copies of the row it has changed."""
+    flipped = 0
+    with open(process / "mem", "r+b", buffering=0) as memory:
+        for address in resident_pages(process):
+            memory.seek(address)
+            page = memory.read(PAGE_BYTES)
+            for found in re.finditer(re.escape(struct.pack("q", BALANCE)), page):
+                row = found.start() // ROW_BYTES * ROW_BYTES
+                if struct.pack("Q", 205) in page[row : row + ROW_BYTES]:
+                    memory.seek(address + found.start())
+                    flipped += bool(memory.write(struct.pack("q", BALANCE ^ BIT)))
+    return flipped
 
-try:
-    told = site.received(205) + OPENING
-except (OSError, KeyError):
-    assert site.exits(0) != [None]
-    verdict()
-verdict(told != BALANCE and f"a read without a token gives {told} for a balance of {BALANCE}")
+
+site = Site(replicas=1).open()
+assert site.pay(0, 1, AMOUNT)["verdict"] == "settled"
+# A seal may come before the read, and rightly stop the replica.
+for _ in range(3):
+    site.stop(0)
+    site.start(0)
+    assert site.ready(0) and site.received(205) == AMOUNT
+    with site.paused(0):
+        assert IS_CONTROL or flip(Path(f"/proc/{site.running[0].pid}"))
+    with contextlib.suppress(OSError, KeyError):
+        if (told := site.received(205) + OPENING) != BALANCE:
+            verdict(f"a read without a token gives {told} for a balance of {BALANCE}")
+verdict()

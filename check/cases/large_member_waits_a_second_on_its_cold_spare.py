@@ -6,6 +6,7 @@ What happens: the replica offers that connection only Linux's first receive wind
 needs about nine round trips to send its backlog, and waits over a second. This case reads the window, and no clock.
 """
 
+import contextlib
 import socket
 import struct
 from pathlib import Path
@@ -14,7 +15,8 @@ from known_kit import verdict
 from rules_kit import Books
 
 BACKLOG_BYTES, SND_WND_OFFSET = 1 << 20, 228
-Path("/proc/sys/net/ipv4/tcp_rmem").write_text("4096 131072 6291456")  # Linux's default, in this case's own network.
+with contextlib.suppress(OSError):  # This is Linux's default, and holds only in the case's own network.
+    Path("/proc/sys/net/ipv4/tcp_rmem").write_text("4096 131072 6291456")
 books = Books(replicas=1).found()
 for _ in range(5):
     assert "account" in books.get("/v1/accounts/101")

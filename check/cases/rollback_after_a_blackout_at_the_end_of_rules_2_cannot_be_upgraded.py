@@ -27,7 +27,7 @@ def has_logged(text):
 
 
 def ordered():
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError, TypeError):  # It has yet to start, or to report.
         return metric(site, 'height{stage="ordered"}')
     return 0
 
