@@ -27,25 +27,25 @@ const SURVEY: Duration = Duration::from_secs(4);
 /// Three connections are opened in turn, and each takes under a second.
 const DEADLINE: Duration = Duration::from_secs(20);
 
-/// Starts a proxy for the replica at `address`, and returns the proxy's address.
-async fn without_history(cluster: &Cluster, id: ReplicaId, address: &str) -> String {
+/// Starts a proxy for the replica at `address`, and returns the proxy's address. Each call goes on as `filter` gives it.
+pub(crate) async fn proxy<F: Future<Output = Result<Request<Body>, Problem>> + Send + 'static>(
+    cluster: &Cluster,
+    id: ReplicaId,
+    address: &str,
+    filter: impl Fn(Request<Body>) -> F + Clone + Send + 'static,
+) -> String {
     let trust = ClientTlsConfig::new()
         .ca_certificate(Certificate::from_pem(&cluster.profile().ca_certificate))
         .domain_name(Profile::server_name(id));
     let replica = Channel::from_shared(format!("https://{address}")).unwrap().tls_config(trust);
     let replica = replica.unwrap().connect().await.unwrap();
     let forward = tower::service_fn(move |call: Request<Body>| {
-        let replica = replica.clone();
+        let (replica, call) = (replica.clone(), filter(call));
         async move {
-            let method = call.uri().path().rsplit('/').next().unwrap_or_default();
-            if READS_OF_HISTORY.contains(&method) {
-                let problem = Problem::new(ProblemCode::HistoryMissing, "it is being rebuilt");
-                return Ok::<_, Infallible>(Status::from(problem).into_http());
-            }
-            if method == "ExportSnapshot" {
-                // A backup of a real ledger outlasts its client's survey too.
-                tokio::time::sleep(SURVEY / 2).await;
-            }
+            let call = match call.await {
+                Ok(call) => call,
+                Err(problem) => return Ok::<_, Infallible>(Status::from(problem).into_http()),
+            };
             let response = replica.oneshot(call).await;
             Ok(response.unwrap_or_else(|error| Status::from_error(error.into()).into_http()))
         }
@@ -57,6 +57,18 @@ async fn without_history(cluster: &Cluster, id: ReplicaId, address: &str) -> Str
     address
 }
 
+async fn without_history(call: Request<Body>) -> Result<Request<Body>, Problem> {
+    let method = call.uri().path().rsplit('/').next().unwrap_or_default();
+    if READS_OF_HISTORY.contains(&method) {
+        return Err(Problem::new(ProblemCode::HistoryMissing, "it is being rebuilt"));
+    }
+    if method == "ExportSnapshot" {
+        // A backup of a real ledger outlasts its client's survey too.
+        tokio::time::sleep(SURVEY / 2).await;
+    }
+    Ok(call)
+}
+
 /// Five replicas, and a profile in which all lack the history but the farthest from site 0.
 async fn launch() -> (Cluster, Profile) {
     let spec = Spec { network: Delays::reference().into(), ..spec(5) };
@@ -65,7 +77,7 @@ async fn launch() -> (Cluster, Profile) {
     let mut profile = cluster.profile_at(0);
     for id in cluster.ids().filter(|id| Some(*id) != farthest) {
         let replica = &mut profile.replicas[id.index()];
-        replica.address = without_history(&cluster, id, &replica.address).await;
+        replica.address = proxy(&cluster, id, &replica.address, without_history).await;
     }
     (cluster, profile)
 }
@@ -114,7 +126,7 @@ async fn a_block_counts_as_lost_only_if_most_voters_lack_it() {
         let mut profile = cluster.profile_at(0);
         for (id, replica) in cluster.ids().zip(&mut profile.replicas) {
             replica.address = match id.index() < lacking {
-                true => without_history(&cluster, id, &replica.address).await,
+                true => proxy(&cluster, id, &replica.address, without_history).await,
                 false => silent.local_addr().unwrap().to_string(),
             };
         }

@@ -154,7 +154,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         new_name,
         due,
         created,
-        is_late: false,
+        is_late: false, after_recovery: None,
         items,
         lacks_total: false,
         earliest: created.into_iter().chain(first_due).min(),
@@ -299,7 +299,6 @@ impl<'a> Reader<'a> {
             is_reference_structured: structured.is_some(),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
-            is_original_vague: false,
         };
         let details = self.shared.with(transaction)?;
         let is_instant = details.is_instant() && !self.terms.is_lifetime_chosen;
@@ -359,7 +358,6 @@ impl<'a> Reader<'a> {
         let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
         let reason = reason([transaction].into_iter().chain(group), "RtrRsnInf")?;
         let written = format!("{payment_id}\0{}", self.date(transaction)?);
-        let is_original_vague = payer.is_none() && transaction.text_at(&["OrgnlUETR"])?.is_none();
         let aliases = Aliases::of(Subject::Return(payment_id), own.as_deref(), id);
         Ok(Item {
             line: transaction.line(),
@@ -374,7 +372,7 @@ impl<'a> Reader<'a> {
             },
             details: self.shared.with(transaction)?.into_details(),
             deadline: None,
-            origin: Origin { source, written, aliases, is_original_vague, ..Origin::default() },
+            origin: Origin { source, written, aliases, ..Origin::default() },
         })
     }
 

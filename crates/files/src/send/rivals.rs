@@ -5,7 +5,9 @@ use std::collections::{HashMap, HashSet};
 use kestrel_client::{Error, Recorded, Subject};
 use kestrel_types::{PaymentId, Place};
 
-use super::{Doubt, Run, bind::Bar, claim, recorded::place_of_payment, submit::Answer};
+use super::{
+    Doubt, Run, bind::Bar, claim, enquire::Lookup, recorded::place_of_payment, submit::Answer,
+};
 use crate::Item;
 
 /// Positions in the file.
@@ -62,7 +64,7 @@ impl Run<'_> {
             items.iter().enumerate().filter_map(|(at, it)| Some((at, it.origin.aliases.sought?)));
         let sought = Vec::from_iter(sought);
         if !sought.is_empty() {
-            self.common.catch_up(self.client).await?;
+            Lookup::new(self.client, self.common).catch_up().await?;
             // A sample serves for a long list of notices, which move no money.
             let found = self.find_aliases(&sought, items[0].action.money().is_some()).await?;
             lost.extend(
