@@ -1,0 +1,23 @@
+# An instant payment can settle after its time is up
+
+**Status:** open.
+
+## How it showed
+
+Independent tests of the connector and against outside specifications found two ways. In both, the payer's bank may already have told its customer that the payment failed.
+
+1. The ledger is out of reach while the message is under way. An offer with 3 s left was first made 5.5 s after its time was up, and was accepted.
+2. A SEPA Instant payment was accepted after 12 s. By public reports of the rulebook of 2025, that scheme's time-out is 7 s, and the payer must be refunded at 10 s.
+
+## Cause
+
+1. `Run::carry` works out the time that is left once, before any wait or retry. The ledger counts a lifetime from the offer's block.
+2. `INSTANT_LIFETIME_MS` is 20 s for every scheme. With `lifetime-ms`, the time no longer counts from `AccptncDtTm`.
+
+## Fix
+
+None yet. An attempt should end at the payment's deadline, and then send the claim of a late offer. What is already on the wire needs a deadline in the ledger. The time-out should be a setting that counts from `AccptncDtTm`.
+
+## Test
+
+[`instant_payment_is_offered_after_its_time_is_up`](../../../check/cases/instant_payment_is_offered_after_its_time_is_up.py) and [`sepa_instant_payment_settles_after_its_time_out`](../../../check/cases/sepa_instant_payment_settles_after_its_time_out.py) are expected to fail.
