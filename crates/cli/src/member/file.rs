@@ -16,7 +16,9 @@ use kestrel_files::{
     Action, Directory, FileError, Item, PaymentFile, Sent, Status, Terms,
     write::{self, AccountDay},
 };
-use kestrel_types::{AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX};
+use kestrel_types::{
+    AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX, TimelineId,
+};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
@@ -65,10 +67,8 @@ enum Command {
         /// Write how each transaction stands: as CSV if the name ends in .csv, and else as a pacs.002.
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
-        /// Pay a file that is older than the retained history or the ledger's upgrade. What the ledger cannot show to be
-        /// paid may be paid again.
-        #[arg(long)]
-        late: bool,
+        #[command(flatten)]
+        vouched: Vouched,
     },
     /// Check a file and add it up. This connects only to look for a BIC.
     Check(Input),
@@ -84,6 +84,19 @@ enum Command {
         #[arg(long)]
         notification: bool,
     },
+}
+
+/// What the sender vouches for, where the ledger cannot know.
+#[derive(clap::Args)]
+struct Vouched {
+    /// Pay a file that is older than the retained history or the ledger's upgrade. What the ledger cannot show to be
+    /// paid may be paid again.
+    #[arg(long)]
+    late: bool,
+    /// Pay a file that is older than the recovery which began this timeline. A row that was refused before it may
+    /// settle now, so give this only if you have replaced none.
+    #[arg(long, value_name = "TIMELINE")]
+    after_recovery: Option<TimelineId>,
 }
 
 #[derive(clap::Args, Clone)]
@@ -174,8 +187,8 @@ pub(super) async fn run(
 ) -> Result<ExitCode> {
     let directory = directory.read(&connection)?;
     match command {
-        Command::Send { input, report, late } => {
-            send(input, report, late, &directory, &connection, json).await
+        Command::Send { input, report, vouched } => {
+            send(input, report, vouched, &directory, &connection, json).await
         }
         Command::Check(input) => {
             let path = input.file.display().to_string();
@@ -227,7 +240,7 @@ async fn with_bics(directory: &Directory, session: &Session) -> Result<Directory
 async fn send(
     input: Input,
     report: Option<PathBuf>,
-    late: bool,
+    vouched: Vouched,
     directory: &Directory,
     connection: &Connection,
     json: bool,
@@ -245,7 +258,7 @@ async fn send(
     }
     .context(UNSENT)?;
     drop(bytes);
-    file.is_late = late;
+    (file.is_late, file.after_recovery) = (vouched.late, vouched.after_recovery);
     let report = report.map(|to| Report::begin(to, &path)).transpose().context(UNSENT)?;
     let session = opened.map_or_else(|| connection.open(FIRST_MEMBER, json), Ok)?;
     let style =
@@ -265,6 +278,7 @@ async fn send(
     let sent = session.wait("the file's answers", sending).await.unwrap_or_else(|stopped| {
         Ok(Sent {
             statuses: vec![Status::Unknown(stopped); file.items.len()],
+            payers: Vec::new(),
             repeats: 0,
             shortfall: None,
         })
@@ -277,7 +291,7 @@ async fn send(
     }
     // The exit code speaks of the payments, whatever becomes of the output.
     let (summary, text) = describe_sent(&file, &sent);
-    let reported = report.map_or(Ok(()), |report| report.finish(&file, &sent.statuses));
+    let reported = report.map_or(Ok(()), |report| report.finish(&file, &sent));
     if let Err(error) = session.show(&summary, &text).and(reported) {
         note(format_args!("cannot write the result ({error:#}), so run the command again: {text}"));
     }
@@ -309,12 +323,12 @@ impl Report {
         Ok(Self { draft: draft.with_context(|| format!("cannot write {}", path.display()))?, path })
     }
 
-    fn finish(self, file: &PaymentFile, statuses: &[Status]) -> Result<()> {
+    fn finish(self, file: &PaymentFile, sent: &Sent) -> Result<()> {
         let out = BufWriter::with_capacity(1 << 16, self.draft.as_file());
         if self.path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")) {
-            write::csv_report(out, file, statuses)?;
+            write::csv_report(out, file, &sent.statuses)?;
         } else {
-            write::pacs_002(out, file, statuses, Timestamp::now())?;
+            write::pacs_002(out, file, sent, Timestamp::now())?;
         }
         self.draft.persist(self.path)?;
         Ok(())
@@ -342,7 +356,7 @@ fn describe_file(file: &PaymentFile) -> (Value, String) {
 
 fn describe_sent(
     file: &PaymentFile,
-    Sent { statuses, repeats, shortfall }: &Sent,
+    Sent { statuses, repeats, shortfall, .. }: &Sent,
 ) -> (Value, String) {
     let ((mut json, heading), mut by_status) = (describe_file(file), BTreeMap::<_, Vec<_>>::new());
     let (mut lines, all) = (vec![heading], file.items.iter().zip(statuses));

@@ -1,5 +1,6 @@
 //! Sends a file's transactions, and finds out how each stands.
 
+mod accounts;
 mod admit;
 mod age;
 mod bind;
@@ -8,28 +9,34 @@ mod claim;
 mod ends;
 mod enquire;
 mod express;
+mod floor;
 mod history;
 mod old;
 mod operation;
 mod recorded;
+mod recovery;
 mod rivals;
 mod status;
 mod submit;
+mod trail;
 mod unclaimed;
 mod watch;
 
-use std::{collections::HashSet, sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{AccountId, Currency, Height, Operation, ReadToken, RulesVersion, TimelineId};
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use kestrel_types::{Height, MemberId, Operation, ReadToken, RulesVersion, TimelineId};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub(crate) use self::claim::is_of_late_offer;
 use self::{
+    accounts::{OwnAccounts, check_paying_accounts},
     admit::Admission,
     bind::{Bar, Binding},
+    floor::Floors,
     recorded::place_of_payment,
+    recovery::LastRecovery,
 };
 pub use self::{
     carry::Shortfall,
@@ -37,18 +44,18 @@ pub use self::{
     express::Express,
     status::{Doubt, Status},
 };
-use crate::{Action, FileError, Item, KnownOffers, PaymentFile};
+use crate::{Action, FileError, KnownPayments, PaymentFile, lookup::Barrier};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
-/// The most paying accounts that a sender remembers.
-const ACCOUNTS_KNOWN_MAX: usize = 1 << 20;
 
 /// What became of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sent {
     /// One for each of its transactions.
     pub statuses: Vec<Status>,
+    /// For a request for a status, the payer of each payment that was found. Otherwise it is empty.
+    pub payers: Vec<Option<MemberId>>,
     /// How many of them the ledger had recorded before this run began.
     pub repeats: usize,
     /// Why some payees lack their details, if any do.
@@ -73,31 +80,31 @@ pub enum SendError {
 struct Common {
     /// One permit for each read that may be under way.
     reads: Semaphore,
-    /// Accounts that are known to be the member's. Neither an owner nor a currency ever changes.
-    accounts: Mutex<HashSet<(AccountId, Currency)>>,
-    offers: Arc<KnownOffers>,
+    /// One permit for each run that may be looking up what earlier runs did. That takes several reads in turn, so with
+    /// no such bound thousands of repeats would advance in step, and all be given up before any was done.
+    recaps: Semaphore,
+    accounts: OwnAccounts,
+    offers: Arc<KnownPayments>,
+    barrier: Barrier,
+    floors: Floors,
+    recovery: LastRecovery,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
     ends_late_offers: bool,
-    /// When the last linearizable read began. It is held during the next.
-    caught_up: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers, caught_up) = Default::default();
-        Self { reads: Semaphore::new(READS_MAX), accounts, offers, ends_late_offers, caught_up }
-    }
-
-    /// Has later reads show all that was acknowledged before this call. Calls that wait together share one trip.
-    async fn catch_up(&self, client: &Client) -> Result<(), Error> {
-        let asked = Instant::now();
-        let mut last = self.caught_up.lock().await;
-        if last.is_none_or(|it| it <= asked) {
-            let began = Instant::now();
-            Box::pin(client.member(client.identity().member, Freshness::Linearizable)).await?;
-            *last = Some(began);
+        let (accounts, offers, barrier, floors, recovery) = Default::default();
+        Self {
+            reads: Semaphore::new(READS_MAX),
+            recaps: Semaphore::new(2 * READS_MAX),
+            accounts,
+            offers,
+            barrier,
+            floors,
+            recovery,
+            ends_late_offers,
         }
-        Ok(())
     }
 
     /// Makes a read in its turn.
@@ -120,6 +127,10 @@ struct Run<'a> {
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
     since: ReadToken,
+    /// What is recorded up to this height is from earlier runs, so its offers may have ended since.
+    start: Height,
+    /// Its permit of [`Common::recaps`], once it has needed one.
+    recap: Option<SemaphorePermit<'a>>,
     progress: &'a dyn Fn(&'static str, usize),
 }
 
@@ -156,11 +167,12 @@ async fn send_with(
         try_join(check_paying_accounts(client, common, &file.items), age::check(client, file))
             .await?;
     client.learn_date().await?;
-    let (operations, late) = Default::default();
-    let mut run = Run { client, common, file, operations, late, timeline, since, progress };
+    let (operations, late, recap) = Default::default();
+    let mut run =
+        Run { client, common, file, operations, late, timeline, since, start, recap, progress };
     let takes_details = run.prepare(None).await?;
     let statuses = run.admit_and_pay().await;
-    run.conclude(statuses, start, takes_details).await
+    run.conclude(statuses, takes_details).await
 }
 
 impl Run<'_> {
@@ -168,17 +180,16 @@ impl Run<'_> {
     async fn prepare(&mut self, rules: Option<RulesVersion>) -> Result<bool, SendError> {
         let items = self.file.items.iter().enumerate();
         let items = items.inspect(|(done, _)| (self.progress)("checked", *done));
-        let offers = operation::open_offers(self.client);
+        let offers = operation::Lookups::new(self.client, self.common);
         let operations = stream::iter(items).map(|(_, item)| operation::of(self, &offers, item));
         self.operations = operations.buffered(READS_MAX).try_collect().await?;
         self.carry(rules).await
     }
 
-    /// Adds what has become of the rows that were recorded by the height `start`, and so by earlier runs.
+    /// Adds what has become of the rows that earlier runs have recorded.
     async fn conclude(
-        &self,
+        &mut self,
         statuses: Result<Vec<Status>, SendError>,
-        start: Height,
         takes_details: bool,
     ) -> Result<Sent, SendError> {
         let mut statuses = match statuses {
@@ -197,7 +208,8 @@ impl Run<'_> {
             )
         });
         let places = own.filter_map(|(_, status)| status.place());
-        let repeats = places.filter(|place| place.height <= start).count();
+        let repeats = places.filter(|place| place.height <= self.start).count();
+        self.await_recap(repeats > 0).await;
         if repeats > 0
             && let Err(error) = Box::pin(self.follow_offers(&mut statuses)).await
         {
@@ -206,12 +218,14 @@ impl Run<'_> {
         }
         let shortfall = match takes_details {
             false => Some(Shortfall::OldRules),
+            // The answer to JSON has no warning.
+            true if self.file.is_json() => None,
             true if repeats > 0 && Box::pin(self.lacks_details(&statuses)).await == Ok(true) => {
                 Some(Shortfall::EarlierRun)
             }
             true => None,
         };
-        Ok(Sent { statuses, repeats, shortfall })
+        Ok(Sent { statuses, payers: Vec::new(), repeats, shortfall })
     }
 
     async fn admit_and_pay(&mut self) -> Result<Vec<Status>, SendError> {
@@ -249,8 +263,12 @@ impl Run<'_> {
                 Err(error) => statuses[at] = Status::Unknown(error),
             }
         }
+        self.await_recap(!conflicts.is_empty()).await;
         match self.find_all(self.ids_of(conflicts.iter().copied())).await {
-            Ok(found) => found.iter().for_each(|(at, it)| statuses[*at] = self.status_by(*at, it)),
+            Ok(found) => found.iter().for_each(|(at, it)| {
+                statuses[*at] = self.status_by(*at, it);
+                self.start = self.start.max(it.decision.place.height);
+            }),
             Err(error) => {
                 conflicts.iter().for_each(|at| statuses[*at] = Status::Unknown(error.clone()))
             }
@@ -264,6 +282,12 @@ impl Run<'_> {
             }
         }
         Ok(statuses)
+    }
+
+    async fn await_recap(&mut self, is_needed: bool) {
+        if is_needed && self.recap.is_none() {
+            self.recap = self.common.recaps.acquire().await.ok();
+        }
     }
 
     fn is_late(&self, row: usize) -> bool {
@@ -281,48 +305,4 @@ impl Run<'_> {
         };
         Ok(bindings.iter().enumerate().map(status).collect())
     }
-}
-
-/// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.
-async fn check_paying_accounts(
-    client: &Client,
-    common: &Common,
-    items: &[Item],
-) -> Result<(), SendError> {
-    let member = client.identity().member;
-    for Item { line, origin, .. } in items {
-        if let Some(named) = origin.sender.filter(|named| *named != member) {
-            let why =
-                format!("the debtor's bank is member {named}, but the key is member {member}'s");
-            return Err(FileError::At(*line, why).into());
-        }
-    }
-    let mut seen = HashSet::new();
-    let payers = items.iter().filter_map(|item| match item.action {
-        Action::Pay { ref transfer, currency, .. } => {
-            let key = (transfer.from, currency);
-            let is_new = !common.accounts.lock().contains(&key) && seen.insert(key);
-            is_new.then_some((item.line, transfer.from, currency))
-        }
-        _ => None,
-    });
-    let check = async |(line, account, currency)| {
-        let why = match common.read(Box::pin(client.balance(account, Freshness::Session))).await {
-            Ok(own) if own.owner == member && own.currency == currency => {
-                let mut known = common.accounts.lock();
-                if known.len() == ACCOUNTS_KNOWN_MAX {
-                    known.clear();
-                }
-                known.insert((account, currency));
-                return Ok(());
-            }
-            Ok(own) if own.owner == member => {
-                format!("the amount is in {currency}, but account {account} holds {}", own.currency)
-            }
-            Ok(_) | Err(Error::NotFound(_)) => format!("member {member} has no account {account}"),
-            Err(error) => return Err(error.into()),
-        };
-        Err(FileError::at(line, why).into())
-    };
-    stream::iter(payers).map(&check).buffered(READS_MAX).try_collect().await
 }
