@@ -161,6 +161,19 @@ async fn a_standby_is_never_told_the_outcome_of_its_copys_command() {
     assert!(matches!(open("standby").await, Err(LogbookError::Behind)));
 }
 
+#[tokio::test]
+async fn a_standby_that_crashed_before_sending_is_not_told_of_its_copys_equal_setting() {
+    let cluster = launch(1).await;
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    let open = async |name| Logbook::open(&operator, 7, cluster.dir().join(name)).await;
+    let freeze = || Operation::Admin(Admin::SetFrozen { account: PAYER, frozen: true }.into());
+    _ = open("standby").await.unwrap().number("second", freeze()).unwrap();
+    let first = open("active").await.unwrap().number("first", freeze()).unwrap().send().await;
+    assert_eq!(first.unwrap().outcome, Outcome::Settled);
+    assert!(matches!(open("standby").await, Err(LogbookError::Behind)));
+    assert!(open("active").await.is_ok());
+}
+
 /// `Error::Retired` says that a payment was never made, and may be sent under another number.
 #[tokio::test]
 async fn no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid() {
