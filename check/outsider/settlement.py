@@ -40,8 +40,7 @@ class LedgerWithSettlement(LedgerWithDays):
         return -min(self._due(whose), 0) if self._is_net(whose[1]) else 0
 
     def _payout_keeps_cap(self, whose: Holder, it: Position) -> bool:
-        exposure = max(it.net_debit - min(self._due(whose), 0), 0) + it.held
-        return it.cap is None or exposure <= max(it.cap, it.net_debit + it.held + self._payout(whose))
+        return it.cap is None or max(it.net_debit - min(self._due(whose), 0), 0) + it.held <= it.cap
 
     def _affordable(self, member: int, t: pb.Transfer, reserves: bool = False) -> None:
         super()._affordable(member, t)
@@ -63,8 +62,9 @@ class LedgerWithSettlement(LedgerWithDays):
                 require(is_recorded or not self._closing_debit(whose), "positions_unsettled")
             else:
                 require(not self._settled_today(whose), "positions_unsettled")
-        net = (it for it in self._positions() if self._is_net(it[0][1]))
-        require(all(self._payout_keeps_cap(*it) for it in net), "debit_cap_exceeded")
+        net = ((whose, it) for whose, it in self._positions() if self._is_net(whose[1]))
+        creditors = ((whose, it) for whose, it in net if it.net_debit + self._payout(whose) < 0)
+        require(all(self._payout_keeps_cap(*it) for it in creditors), "debit_cap_exceeded")
 
     def set_settlement_model(self, it: pb.SetSettlementModel) -> None:
         if not self._is_net(it.currency):

@@ -60,6 +60,12 @@ A ledger that recorded such settlements under rules 4 has its next close refused
 Rules 5 make none of it worse, but cannot undo it. A prefunded currency that rules 4 let go of net with one account overdrawn and its credit in another can still spend that credit. The state is the same as that of
 an overdraft which was cut while drawn, where the other account may pay. Bounding each payment by the member's sum would read one more row for every payment, and change that rule too. The upgrade steps have the operator look for such accounts.
 
+## What a test of it found
+
+- A change to net first let a member stay past its cap if its exposure did not rise. A prefunded close can leave a hold there with no cap cut, so the change now demands the cap outright. Only a close keeps that allowance.
+- A migrated ledger opens with net debits that no close has left. Once it was net, its first close waited for records that nothing could make.
+- A refused `day close` also named the positions that were carried over, which no read showed. A member's position now does.
+
 ## The test
 
 `crates/ledger/tests/ledger/explorer` walks 600 ledgers of 300 blocks each, with a central bank that pays by the trial balance and records late. One walk in four has amounts near 2^63. Under rules 4 it breaks seven of its thirteen invariants,

@@ -96,6 +96,8 @@ pub struct Position {
     pub balance: Balance,
     /// How the currency is settled, once the operator has chosen.
     pub settlement_model: Option<SettlementModel>,
+    /// Whether the operator has recorded that nothing was paid for the last close.
+    pub carries_over: bool,
 }
 
 /// A reservation that has been neither confirmed nor released, and has not expired.
@@ -131,6 +133,7 @@ pub(crate) fn position(position: pb::Position) -> Result<Position, Invalid> {
         held: Amount(position.held),
         cap: position.cap.map(Amount),
         balance: Balance(position.balance),
+        carries_over: position.carries_over == Some(true),
         settlement_model: position
             .settlement_model
             .map(kestrel_api::settlement_model)

@@ -58,7 +58,7 @@ impl From<&ListedMember> for pb::ListedMember {
 
 impl From<&Position> for pb::Position {
     fn from(
-        &Position { currency, net_debit, held, cap, balance, settlement_model }: &Position,
+        &Position { currency, net_debit, held, cap, balance, settlement_model, carries_over }: &Position,
     ) -> Self {
         Self {
             currency: currency.to_string(),
@@ -66,6 +66,7 @@ impl From<&Position> for pb::Position {
             cap: cap.map(|cap| cap.0),
             held: held.0,
             balance: balance.0,
+            carries_over: carries_over.then_some(true),
             settlement_model: settlement_model.map(|it| it.number().into()),
         }
     }

@@ -125,6 +125,7 @@ impl FinalState<'_> {
             net_debit: Balance(row.net_debit),
             held: Amount(row.held as u64),
             cap: row.cap(),
+            carries_over: book.carries_over,
             settlement_model: supply(row.currency).and_then(|it| it.model),
         };
         self.books(member).map(view).collect()

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_types::{
-    Amount, Balance, Currency, DayPosition, MemberId, PositionTotals, Turnover,
+    Amount, Balance, Currency, DayPosition, LastClose, MemberId, PositionTotals, Turnover,
     codec::{self, Malformed},
 };
 use serde::{Deserialize, Serialize};
@@ -155,9 +155,13 @@ impl BookRow {
         self.opening.net_debit.0 - self.settled
     }
 
-    /// Whether the last close left a position, and nothing says what became of it.
-    pub(crate) fn awaits_record(&self) -> bool {
-        self.opening.net_debit.0 != 0 && self.settled == 0 && !self.carries_over
+    /// Whether the last close left a position, and nothing says what became of it. A migrated ledger opens with net
+    /// debits that no close has left.
+    pub(crate) fn awaits_record(&self, last: LastClose) -> bool {
+        last.date.is_some()
+            && self.opening.net_debit.0 != 0
+            && self.settled == 0
+            && !self.carries_over
     }
 
     /// What settlements may yet take from the member's balances. Each day is settled by itself, so a debit of

@@ -51,7 +51,10 @@ impl Model {
         let hours = self.header.time.0 / 3_600_000_000;
         let lacks_record = |it: &crate::Position| match self.models.get(&it.currency) {
             Some(Net) => {
-                it.today.opening.net_debit.0 != 0 && it.today.settled.0 == 0 && !it.carries_over
+                last.date.is_some()
+                    && it.today.opening.net_debit.0 != 0
+                    && it.today.settled.0 == 0
+                    && !it.carries_over
             }
             Some(Prefunded) => false,
             None => it.today.settled.0 != 0,
@@ -62,7 +65,11 @@ impl Model {
             (u64::from(date.0) > (hours + 14) / 24, DayNotBegun),
             (last.height == height, CloseInProgress),
             (self.has_rules_5() && self.positions.iter().any(lacks_record), PositionsUnsettled),
-            (self.has_rules_5() && net.any(|it| self.payout_passes_cap(it)), DebitCapExceeded),
+            (
+                self.has_rules_5()
+                    && net.any(|it| self.payout_passes_cap(it) && self.payout_adds_exposure(it)),
+                DebitCapExceeded,
+            ),
         ])?;
         self.globals.last_close = LastClose { number: last.number + 1, date: Some(date), height };
         Ok(())
@@ -127,12 +134,15 @@ impl Model {
         self.models.get(&currency) == Some(&Net)
     }
 
-    /// Whether the member would be further past its cap than it is, once each day's credit had been paid out.
+    /// Whether the member would be past its cap, once each day's credit had been paid out.
     fn payout_passes_cap(&self, position: &crate::Position) -> bool {
         let held = self.held_for_others(position.member, position.currency);
-        let now = position.net_debit + self.awaited_payout(position) + held;
         let later = 0.max(position.net_debit + credit_of_last_close(position)) + held;
-        later > now && position.cap.is_some_and(|cap| later > cap.0.into())
+        position.cap.is_some_and(|cap| later > cap.0.into())
+    }
+
+    fn payout_adds_exposure(&self, position: &crate::Position) -> bool {
+        position.net_debit + self.awaited_payout(position) < 0
     }
 
     /// The part of a member's balances that it may not withdraw before it is settled.

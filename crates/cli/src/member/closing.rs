@@ -33,7 +33,7 @@ pub(super) async fn name_obstacles(session: &Session, date: BusinessDate) -> Res
         return Ok(());
     }
     for (member, position) in positions(session).await? {
-        let Position { currency, held, cap, settlement_model: model, .. } = position;
+        let Position { currency, held, cap, settlement_model: model, carries_over, .. } = position;
         if model == Some(SettlementModel::Prefunded) {
             continue;
         }
@@ -43,7 +43,9 @@ pub(super) async fn name_obstacles(session: &Session, date: BusinessDate) -> Res
             continue;
         };
         let (due, is_net) = (day.opening.net_debit, model.is_some());
-        if let Some(last) = last.filter(|_| is_net && due.0 != 0 && day.settled.0 == 0) {
+        if let Some(last) =
+            last.filter(|_| is_net && due.0 != 0 && day.settled.0 == 0 && !carries_over)
+        {
             note(format_args!(
                 "note: no payment is recorded for member {member}'s net debit of {due} in {currency}. Run `kestrel day \
                  settle {last} --member {member} --currency {currency}` with --paid, --received or --carry-over"

@@ -180,7 +180,7 @@ pub(super) fn describe_status(status: AccountStatus) -> &'static str {
 }
 
 pub(super) fn describe_position(position: &Position) -> String {
-    let Position { currency, net_debit, held, cap, balance, settlement_model } = position;
+    let Position { currency, net_debit, held, cap, balance, settlement_model, .. } = position;
     let model = settlement_model.map_or(String::new(), |it| format!(" ({})", it.code()));
     let cap = cap.map_or("no cap".into(), |cap| format!("cap {cap}"));
     format!("{currency}{model}: net debit {net_debit}, held {held}, {cap}, balance {balance}")

@@ -36,6 +36,7 @@ pub(super) fn position(position: &kestrel_ledger::Position) -> pb::Position {
         net_debit: position.net_debit.0,
         held: position.held.0,
         cap: position.cap.map(|cap| cap.0),
+        carries_over: position.carries_over.then_some(true),
         settlement_model: position.settlement_model.map(|it| it.number().into()),
     }
 }

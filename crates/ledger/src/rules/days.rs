@@ -26,7 +26,7 @@ impl Rules<'_> {
         require(!self.is_closing(), Refusal::CloseInProgress)?;
         require(self.state.positions.rows().len() <= CLOSE_POSITIONS_MAX, Refusal::LedgerFull)?;
         if self.version >= RulesVersion::V5 {
-            self.state.may_close()?;
+            self.state.may_close(last)?;
         }
         self.globals.last_close =
             LastClose { number: last.number + 1, date: Some(date), height: self.height };

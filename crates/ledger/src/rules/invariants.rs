@@ -9,7 +9,7 @@
 //! Payments, reservations and withdrawals keep these true. A change of model and a close check them afresh, and so
 //! assume nothing of the history, which may be one of older rules. Each is refused before any money moves elsewhere.
 
-use kestrel_types::{Currency, Refusal, RulesVersion, SettlementModel};
+use kestrel_types::{Currency, LastClose, Refusal, RulesVersion, SettlementModel};
 
 use super::{Rules, Verdict, payments::Payment, require};
 use crate::{state::State, storage::Slot};
@@ -46,18 +46,22 @@ impl Rules<'_> {
 impl State {
     /// The ledger cannot tell a position that was not settled from one whose record is late. A close would net the
     /// second against the new day, and have it settled again.
-    pub(super) fn may_close(&self) -> Verdict {
+    pub(super) fn may_close(&self, last: LastClose) -> Verdict {
         let slots = || 0..self.positions.rows().len() as Slot;
         let model = |slot: Slot| self.settlement_model(self.positions[slot].currency);
         let is_recorded = |slot| match model(slot) {
-            Some(SettlementModel::Net) => !self.books[slot].awaits_record(),
+            Some(SettlementModel::Net) => !self.books[slot].awaits_record(last),
             Some(SettlementModel::Prefunded) => true,
             // Older rules recorded this settlement, and these would refuse the next.
             None => self.books[slot].settled == 0,
         };
         require(slots().all(is_recorded), Refusal::PositionsUnsettled)?;
         let mut net = slots().filter(|slot| model(*slot) == Some(SettlementModel::Net));
-        require(net.all(|slot| self.payout_keeps_cap(slot)), Refusal::DebitCapExceeded)
+        // A member whose cap was cut may be past it already, and holds up only a close that would take it further.
+        let keeps_cap = |slot| {
+            self.payout_keeps_cap(slot) || self.exposure_after_payout(slot) <= self.exposure(slot)
+        };
+        require(net.all(keeps_cap), Refusal::DebitCapExceeded)
     }
 
     /// A currency's first model may be net with the last close unsettled, which can then be recorded.
@@ -99,12 +103,16 @@ impl State {
         )
     }
 
-    /// Whether paying out all the member's credit would leave its exposure within its cap, or no higher than it is.
     fn payout_keeps_cap(&self, slot: Slot) -> bool {
+        self.positions[slot]
+            .cap()
+            .is_none_or(|cap| self.exposure_after_payout(slot) <= cap.0.into())
+    }
+
+    /// What would count against the member's cap once all its credit had been paid out.
+    fn exposure_after_payout(&self, slot: Slot) -> i128 {
         let (position, due) = (&self.positions[slot], self.books[slot].due());
-        let debit = (i128::from(position.net_debit) - i128::from(due.min(0))).max(0);
-        let exposure = debit + i128::from(position.held);
-        position.cap().is_none_or(|cap| exposure <= self.exposure(slot).max(cap.0.into()))
+        (i128::from(position.net_debit) - i128::from(due.min(0))).max(0) + i128::from(position.held)
     }
 
     pub(super) fn own_money(&self, slot: Slot) -> i128 {

@@ -70,6 +70,20 @@ fn a_net_credit_covers_a_transfer_but_no_reservation() {
 }
 
 #[test]
+fn a_reservation_that_outlasts_a_prefunded_close_must_fit_the_cap_to_become_net() {
+    run("
+        0 model prefunded             => settled
+        0 cap 2 0                     => settled
+        1 pay 10>20:30                => settled
+        2 hold 1 20>30:30 1000        => settled
+        0 end 1970-01-01              => settled
+        0 model net                   => refused:debit_cap_exceeded
+        0 cap 2 30                    => settled
+        0 model net                   => settled
+    ");
+}
+
+#[test]
 fn a_currency_becomes_prefunded_only_while_each_account_is_within_its_overdraft() {
     run("
         0 model net                   => settled

@@ -256,6 +256,8 @@ impl Books {
                     let mut own = self.positions.iter().filter(|((_, it), _)| *it == currency);
                     let is_settled = !*is_closing && own.all(|(_, book)| book.due == 0);
                     self.expect(ModelChangesAfterSettlement, is_settled);
+                    let own = self.positions.iter_mut().filter(|((_, it), _)| *it == currency);
+                    own.filter(|_| model == Net).for_each(|(_, book)| book.exposure = 0);
                     self.count(if model == Net { "changes to net" } else { "changes from net" });
                 }
             }
