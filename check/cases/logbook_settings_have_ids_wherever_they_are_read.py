@@ -1,9 +1,9 @@
 # Verdict: holds (K12)
-"""The operator sends every command that can recur through a logbook, which gives each an id. A standby's copy of the file
-has written an equal command under another name, and has crashed before sending it.
+"""The operator sends every command that can recur through a logbook, which gives each an id. A standby's copy of the
+file has written an equal command under another name, and has crashed before sending it.
 
-Promised (docs/sequence-numbers.md): a repeat gets the first outcome, and a copy is never told of another's command.
-The commands must also take effect, and pass through receipts, feeds, the export and an audit, as they do with no id.
+Promised (docs/sequence-numbers.md): a repeat gets the first outcome, and a copy is never told of another's command. The
+commands must also take effect, and pass through receipts, feeds, the export and an audit, as they do with no id.
 """
 
 import contextlib
