@@ -33,7 +33,9 @@ is_withdrawn = scheme.withdraw(301, AMOUNT) is None
 is_short = scheme.withdraw(101, OPENING) is not None
 print(scheme.position(2))
 verdict(
-    refusals[1] is None and any(unrecorded) and f"the model changed behind an unsettled close, whose settlements get {unrecorded}",
+    refusals[1] is None
+    and any(unrecorded)
+    and f"the model changed behind an unsettled close, whose settlements get {unrecorded}",
     is_withdrawn and "member 3 withdrew the credit that the trial balance tells the central bank to pay it",
     is_short and "member 1 cannot withdraw what it had paid in",
 )

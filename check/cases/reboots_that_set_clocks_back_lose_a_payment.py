@@ -15,6 +15,11 @@ import time
 
 from known_kit import IS_CONTROL, RAW, WALL, Site, transfer, until, verdict
 
+
+def has_restarted(i):
+    return "the replica restarts" in (site.home / f"{i}.log").read_text()
+
+
 site = Site()
 lost = site.home / "lost"
 lost.write_bytes(bytes(8))
@@ -38,7 +43,12 @@ site.start_with_clocks(4, 5, 6)
 for i in 4, 5, 6:
     own = ["--config", site.dir / f"replica-{i}/replica.toml", "--set", f'witness_dir="{site.memory}/a{i}"']
     until("a true vouch", lambda i=i, own=own: site.ready(i, seconds=0) or site.cli("vouch", *own)[0] == 0)
-assert site.ready(4, 5, 6)
+if not IS_CONTROL:
+    # The three that stayed up cannot rule out that they were restored together.
+    own = ["--config", site.dir / "replica-0/replica.toml", "--set", f'witness_dir="{site.memory}/a0"']
+    until("a true vouch", lambda: site.cli("vouch", *own) and has_restarted(0))
+    until("the others' restarts", lambda: has_restarted(1) and has_restarted(2))
+assert site.ready(0, 1, 2, 4, 5, 6)
 
 site.stop(4, 5, 6)
 site.stop(0, 1, 2)

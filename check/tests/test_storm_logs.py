@@ -12,7 +12,7 @@ from outsider.storm import logs
 
 RESTARTS = "ERROR the replica restarts: this machine was paused or restored from a snapshot: {}. The replica starts"
 NO_WITNESS = RESTARTS.format(
-    "no peer in touch has an earlier reading of its clock, and by their wall clocks it may have lost time"
+    "too few peers in touch have an earlier reading of its clock, and by the wall clocks it may have lost time"
 )
 VOUCHED = "ERROR the replica restarts: the operator has vouched for it, and its machine may have been paused"
 EVIDENCE = [
@@ -45,7 +45,7 @@ def objections(out: Path, rounds: list[Faults], line: str, during: int) -> list[
 @pytest.mark.parametrize(
     ("rounds", "line", "during"),
     [
-        ([([1, 2, 3, 4], True)], NO_WITNESS, 0),
+        ([([1, 2], True)], NO_WITNESS, 0),
         ([([0], True)], NO_WITNESS, 0),
         ([([0], True)], VOUCHED, 0),
         ([WORST, CALM], NO_WITNESS, 1),
@@ -64,7 +64,7 @@ def test_a_wrong_clock_and_no_witness_excuse_a_restart(
         *(([WORST], RESTARTS.format(it), 0) for it in EVIDENCE),
         ([(list(REPLICAS), False)], NO_WITNESS, 0),
         ([(list(REPLICAS), False)], VOUCHED, 0),
-        ([([1, 2, 3], True)], NO_WITNESS, 0),
+        ([([1], True)], NO_WITNESS, 0),
         ([([1, 2, 3, 4], True)], VOUCHED, 0),
         ([CALM, WORST], NO_WITNESS, 0),
         ([WORST, CALM, CALM], NO_WITNESS, 2),

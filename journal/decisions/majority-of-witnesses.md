@@ -45,6 +45,7 @@ Any reading that shows lost time stops all counting, until such a majority contr
 ## What it costs
 
 - With three replicas down, one rebooted peer and one wrong wall clock now stall the rest. Before, all three peers had to have rebooted. Three restored machines and a rebooted one with a right clock look just the same, so no safe rule avoids this.
+- So do three that stayed up, beside one that is down and three rebooted ones with wrong wall clocks. That already took vouches for the rebooted ones, and now takes one more.
 - The replica whose own wall clock is wrong can be in doubt too, so such a stall may take two vouches.
 - A rebooted peer counts after the round trip to the third nearest peer, and not to the nearest.
 - A machine that was apart from every majority can hide a restore of 1.8 s for each hour of that. Peers' readings already conceded more.

@@ -1,7 +1,7 @@
 """Judges the replicas' logs: no thread panics, and no replica restarts itself unless docs/runbooks.md says that it may.
 
-A storm restores no machine with its memory, so no replica can have evidence of a restore. But one that hears only peers
-with no earlier reading of its clock must go by wall clocks, and cannot rule out a restore if one of those is wrong.
+A storm restores no machine with its memory, so no replica can have evidence of a restore. But one that hears too few
+peers with an earlier reading of its clock must go by wall clocks, and cannot rule out a restore if one is wrong.
 """
 
 import json
@@ -14,10 +14,10 @@ from ..history import Findings
 from ..record import Note
 
 RESTART = re.compile(rb"the replica restarts.*")
-NO_WITNESS = ": no peer in touch has an earlier reading of its clock,"
+NO_WITNESS = " an earlier reading of its clock,"
 VOUCHED = ": the operator has vouched for it,"
-# A replica in doubt restarts only while it hears this many peers.
-HEARD_MIN = 4
+# A replica in doubt restarts only while it hears four peers, and three with earlier readings would end its doubt.
+REBOOTED_MIN = 2
 
 
 class Round(NamedTuple):
@@ -38,7 +38,7 @@ def may_restart(replica: int, words: str, rounds: list[Round]) -> bool:
         return False
     if VOUCHED in words:  # A storm vouches only for replicas that it has rebooted.
         return replica in rebooted
-    return NO_WITNESS in words and (replica in rebooted or len(rebooted) >= HEARD_MIN)
+    return NO_WITNESS in words and (replica in rebooted or len(rebooted) >= REBOOTED_MIN)
 
 
 def judge(out: Path, notes: list[Note], findings: Findings) -> None:
