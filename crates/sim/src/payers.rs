@@ -23,12 +23,14 @@ impl World {
         let requests = (0..self.rng.within(1..=3)).map(|_| self.draw_payment(member, has_since));
         let mut requests = Vec::from_iter(requests);
         if self.scenario.has_late_since && !self.chain.has_forgotten_ids() {
+            let bytes_max = self.scenario.tuning.gateway_bytes_max;
             let filler = |_| {
                 let id = PaymentId((u128::from(self.rng.any()) << 64).to_le_bytes());
                 let transfer = workload::transfer(member, &mut self.rng);
                 Request { seq: Seq(0), operation: Operation::Transfer(transfer).with_id(id) }
             };
-            requests.extend((0..FILLERS).map(filler));
+            // As on a real gateway, no batch comes near the bound on all of them.
+            requests.extend((0..FILLERS.min(bytes_max / 128)).map(filler));
         }
         self.send_once(member, requests, has_since);
     }

@@ -143,26 +143,28 @@ impl<T: Copy> Lookups<T> {
     /// The next reads. The index comes before any block and a lower table before a higher, so that the lookups which
     /// need the same page or block have gathered there by the time that it is read.
     fn plan(&self, chosen: &[LookupId]) -> Vec<(Source, u64, LookupId)> {
-        let open = chosen.iter().filter(|id| self.is_open(**id));
-        let open = open.map(|id| (&self.open[id.slot].search, *id));
-        let stage = |search: &Search| match search.source {
-            Source::Slice | Source::Runs => (0, None),
-            Source::Table(_) => (1, search.span().map(|span| span.first)),
-            Source::Block(_) | Source::Piece(..) | Source::End => (2, None),
-        };
-        let Some((first, _)) = open.clone().min_by_key(|(search, _)| stage(search)) else {
-            return Vec::new();
-        };
-        let is_due = |search: &Search| match first.source {
-            Source::Table(_) => search.source == first.source,
-            _ => stage(search) == stage(first),
-        };
-        let order = |search: &Search| match search.question {
-            Question::Number(_, seq) => seq.0,
-            _ => search.key.hash(),
-        };
-        let due = open.filter(|(search, _)| is_due(search));
-        let mut plan = Vec::from_iter(due.map(|(search, id)| (search.source, order(search), id)));
+        let (mut plan, mut first) = (Vec::with_capacity(chosen.len()), None);
+        for &id in chosen.iter().filter(|id| self.is_open(**id)) {
+            let search = &self.open[id.slot].search;
+            let stage = match search.source {
+                Source::Slice | Source::Runs => (0, None),
+                Source::Table(_) => (1, search.span().map(|span| span.first)),
+                Source::Block(_) | Source::Piece(..) | Source::End => (2, None),
+            };
+            if first.is_none_or(|(lowest, _)| stage < lowest) {
+                first = Some((stage, search.source));
+            }
+            let order = match search.question {
+                Question::Number(_, seq) => seq.0,
+                _ => search.key.hash(),
+            };
+            plan.push((search.source, order, id));
+        }
+        match first {
+            Some(((0, _), _)) => plan.retain(|(source, ..)| *source <= Source::Runs),
+            Some(((1, _), table)) => plan.retain(|(source, ..)| *source == table),
+            _ => {}
+        }
         plan.sort_unstable_by_key(|(source, order, _)| (*source, *order));
         plan
     }

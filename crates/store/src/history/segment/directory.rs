@@ -25,6 +25,7 @@ use kestrel_types::{
     AccountId, Balance, ClientId, Currencies, Effect, Executed, Header, LedgerEvent, MemberId,
     Opening, Operation, PaymentId, Place, Request, Seq,
     codec::{self, take_number},
+    merkle::{Domain, Node},
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,13 +35,16 @@ use super::{
     piece::{Attempt, Attempts},
     results::USUAL,
 };
-use crate::{File, frame::keyed_checksum, history::index::mentions::mix};
+use crate::{File, history::index::mentions::mix};
 
 /// A smaller block is read whole about as fast as its directory and a page of it are.
 pub(in crate::history) const BLOCK_BYTES_MIN: usize = 64 << 10;
 /// A block with less for each row has none, so a directory adds about a twentieth at most.
 const ROW_BYTES_MIN: usize = 160;
-const PAGE_BYTES: usize = 8 << 10;
+/// One chunk of BLAKE3, so that the pages which a read needs are hashed side by side, wherever they lie.
+const PAGE_BYTES: usize = 1 << 10;
+/// Reading and hashing this much that is not needed costs about as much as another read.
+const GAP_BYTES_MAX: usize = 2 * PAGE_BYTES;
 /// A row has so many values for a sequence number, which take two bytes.
 const NUMBERS: u64 = (1 << 14) - 1;
 
@@ -62,8 +66,8 @@ pub(in crate::history) struct Directory {
 struct Pages {
     offset: u32,
     length: u32,
-    /// Keyed as a frame's is.
-    checksums: Vec<[u8; 4]>,
+    /// Four bytes for each page, the last of which is padded with zeros.
+    checksums: Bytes,
 }
 
 struct Row {
@@ -76,49 +80,69 @@ struct Row {
     payee: Option<MemberId>,
 }
 
-/// Runs of pages that have passed their checksums, each with its position, rising.
-struct Runs(Vec<(usize, Vec<u8>)>);
+/// Runs of pages that have passed their checksums.
+struct Runs {
+    /// Each one's range among all pages, and where it begins in `bytes`, rising.
+    runs: Vec<(Range<usize>, usize)>,
+    bytes: Vec<u8>,
+}
 
 fn tag_of((payer, PaymentId(id)): (MemberId, PaymentId)) -> u16 {
     let id = u128::from_le_bytes(id);
     (mix(mix(mix(payer.0) ^ id as u64) ^ (id >> 64) as u64) as u16).max(1)
 }
 
-/// Those of the pages that begin at this offset of the file.
-fn checksums(salt: Salt, offset: usize, bytes: &[u8]) -> impl Iterator<Item = [u8; 4]> {
-    let pages = (offset..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES));
-    pages.map(move |(offset, page)| keyed_checksum(salt.tag(offset), page).to_le_bytes())
+/// The checksum of each page, keyed as a frame's is.
+fn checksums(key: u64, bytes: &[u8]) -> impl Iterator<Item = [u8; 4]> + use<> {
+    let (pages, rest) = bytes.as_chunks::<PAGE_BYTES>();
+    let (mut domain, mut last) = (Domain::named("kestrel page v1"), [0; PAGE_BYTES]);
+    domain.0[24..].copy_from_slice(&key.to_le_bytes());
+    last[..rest.len()].copy_from_slice(rest);
+    let mut hashes = vec![Node::default(); bytes.len().div_ceil(PAGE_BYTES)];
+    domain.hash_each(pages.iter().chain([&last]), &mut hashes);
+    hashes.into_iter().map(|hash| hash.as_chunks().0[0])
 }
 
 impl Pages {
     fn new(salt: Salt, offset: u32, bytes: &[u8]) -> Self {
-        let checksums = checksums(salt, offset as usize, bytes).collect();
+        let checksums = checksums(salt.tag(offset as usize), bytes).flatten().collect();
         Self { offset, length: bytes.len() as u32, checksums }
     }
 
-    /// Reads the pages that these rising ranges touch, and those that adjoin in one read.
+    /// Reads the pages that these rising ranges touch, and those that lie close together in one read.
     fn read(
         &self,
         (file, salt): (&impl File, Salt),
         ranges: impl Iterator<Item = Range<usize>>,
     ) -> Option<Runs> {
-        let mut runs = Vec::<Range<usize>>::new();
+        let (mut runs, mut stated) = (Vec::<(Range<usize>, usize)>::new(), Vec::new());
         for range in ranges.filter(|range| !range.is_empty()) {
             let end = range.end.next_multiple_of(PAGE_BYTES).min(self.length as usize);
             match (range.start - range.start % PAGE_BYTES, runs.last_mut()) {
-                (start, Some(last)) if start <= last.end => last.end = end,
-                (start, _) => runs.push(start..end),
+                (start, Some((last, _))) if start <= last.end + GAP_BYTES_MAX => last.end = end,
+                (start, _) => runs.push((start..end, 0)),
             }
         }
-        let read = |run: Range<usize>| {
-            let stated =
-                self.checksums.get(run.start / PAGE_BYTES..run.end.div_ceil(PAGE_BYTES))?;
-            let offset = self.offset as usize + run.start;
-            let bytes = file.read_vec(offset as u64, run.len()).ok()?;
-            let is_sound = checksums(salt, offset, &bytes).eq(stated.iter().copied());
-            is_sound.then_some((run.start, bytes))
-        };
-        runs.into_iter().map(read).collect::<Option<_>>().map(Runs)
+        let mut length = 0;
+        for (run, at) in &mut runs {
+            let pages = run.start / PAGE_BYTES..run.end.div_ceil(PAGE_BYTES);
+            stated.extend_from_slice(self.checksums.as_chunks::<4>().0.get(pages)?);
+            (*at, length) = (length, length + run.len());
+        }
+        let (mut bytes, base) = (vec![0; length], u64::from(self.offset));
+        let in_file = |run: &Range<usize>| base + run.start as u64..base + run.end as u64;
+        for (nth, (run, at)) in runs.iter().enumerate() {
+            let (offset, buffer) = (in_file(run).start, &mut bytes[*at..][..run.len()]);
+            if nth == 0 && runs.len() > 1 {
+                if file.try_read_at(offset, buffer).ok()? {
+                    continue;
+                }
+                // The block is not in memory, so the disk is asked for all the runs at once.
+                runs.iter().for_each(|(run, _)| file.prefetch(in_file(run)));
+            }
+            file.read_at(offset, buffer).ok()?;
+        }
+        checksums(salt.tag(self.offset as usize), &bytes).eq(stated).then_some(Runs { runs, bytes })
     }
 }
 
@@ -127,17 +151,18 @@ impl Runs {
         if range.is_empty() {
             return Some(&[]);
         }
-        let begun = self.0.partition_point(|(start, _)| *start <= range.start);
-        let (start, bytes) = self.0[..begun].last()?;
-        bytes.get(range.start - start..range.end - start)
+        let begun = self.runs.partition_point(|(run, _)| run.start <= range.start);
+        let (run, at) = self.runs[..begun].last().filter(|(run, _)| range.end <= run.end)?;
+        Some(&self.bytes[at + range.start - run.start..][..range.len()])
     }
 
     fn request(&self, row: &Row) -> Option<Request> {
         Some(codec::decode_prefix(self.get(&row.request)?).ok()?.0)
     }
 
-    fn bytes(&self) -> usize {
-        self.0.iter().map(|(_, bytes)| bytes.len()).sum()
+    /// In bytes. A run counts for a page of the disk at least.
+    fn cost(&self) -> usize {
+        self.runs.iter().map(|(run, _)| run.len().max(4096)).sum()
     }
 }
 
@@ -197,7 +222,7 @@ impl Directory {
 
     /// About its size.
     pub(in crate::history) fn bytes(&self) -> usize {
-        self.rows.len() + 4 * self.requests.checksums.len() + 4 * self.unusual.len()
+        self.rows.len() + self.requests.checksums.len() + 4 * self.unusual.len()
     }
 
     fn rows(&self) -> impl Iterator<Item = Row> {
@@ -220,7 +245,7 @@ impl Directory {
     }
 
     /// The requests that make or end these payments, with their events, and perhaps a few more. It lacks the returns
-    /// and notices that name them. Its `stored_bytes` are those that were read.
+    /// and notices that name them. Its `stored_bytes` are the cost of its reads.
     pub(in crate::history) fn excerpt(
         &self,
         source: (&impl File, Salt),
@@ -230,7 +255,7 @@ impl Directory {
         let rows = Vec::from_iter(self.rows().filter(|row| tags.contains(&row.tag)));
         let requests = self.requests.read(source, rows.iter().map(|row| row.request.clone()))?;
         let events = self.events.read(source, rows.iter().map(|row| row.event.clone()))?;
-        let mut excerpt = Excerpt::empty(self.header, 0, requests.bytes() + events.bytes());
+        let mut excerpt = Excerpt::empty(self.header, 0, requests.cost() + events.cost());
         for row in rows {
             let (own_index, stored) = (excerpt.indexes.len() as u32, &mut events.get(&row.event)?);
             if row.index >= self.request_count {
@@ -259,8 +284,8 @@ impl Directory {
         Some(excerpt)
     }
 
-    /// The attempts under these numbers of one client, whose batch lies in this range of the file, and the bytes that
-    /// were read. `None` unless it finds them all.
+    /// The attempts under these numbers of one client, whose batch lies in this range of the file, and the cost of
+    /// its reads. `None` unless it finds them all.
     pub(in crate::history) fn attempts(
         &self,
         source: (&impl File, Salt),
@@ -284,7 +309,7 @@ impl Directory {
                 attempts.push(((client, request.seq), Attempt { place, time, outcome, operation }));
             }
         }
-        (attempts.len() == numbers.len()).then(|| (Attempts::new(attempts), requests.bytes()))
+        (attempts.len() == numbers.len()).then(|| (Attempts::new(attempts), requests.cost()))
     }
 }
 
