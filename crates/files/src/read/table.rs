@@ -50,6 +50,7 @@ pub(super) fn read(
         due: None,
         created: terms.created,
         is_late: false,
+        after_recovery: None,
         lacks_total: terms.total.is_none(),
         items,
         earliest: terms.created,

@@ -1,10 +1,12 @@
 //! Reports on a file that was sent, incoming payments and statements.
 
+mod currencies;
 mod draft;
 mod inbox;
 mod incoming;
 mod json;
 mod notice;
+mod originals;
 mod outcome;
 mod report;
 mod schema;
