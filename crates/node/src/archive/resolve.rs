@@ -131,7 +131,7 @@ impl<D: Disk> Worker for Resolver<D> {
             }
         }
         if turns.is_empty() {
-            *backlog = Backlog::default();
+            backlog.lookups.shrink();
             return Ok(None);
         }
         out(Work::Replica(Event::Resolving));

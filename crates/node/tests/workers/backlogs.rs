@@ -356,3 +356,30 @@ fn a_damaged_page_of_a_heavy_block_gives_no_answer() {
     let done = gateway.resolve(vec![repeats(0, &batch(1, [offer(1, 0), offer(1, OFFERS)]))]);
     assert_eq!(replies(done).next().unwrap().1, [Answer::HistoryMissing, settled(1, OFFERS, 0)]);
 }
+
+/// Member 1 has named one payment in many blocks, and member 5 answers it 40,000 times. It was not paid to that member,
+/// so every answer needs every block. Those are tiny, so it is the lookups that must end a turn.
+#[test]
+fn a_turn_ends_by_the_lookups_that_it_serves_as_well_as_by_what_it_reads() {
+    let (mut gateway, mut ledger) = (Gateway::new(), ledger());
+    gateway.history = History::open(SimDisk::new(), HistoryOptions::default()).unwrap();
+    let (to, payer, kind) = (MemberId(2), MemberId(1), NoticeKind::Inquiry);
+    let notice =
+        Operation::Notify(Notice { to, payer, payment_id: id(0), kind, reason: None }.into());
+    let original = Evidence::Found(Original { amount: Amount(1), date: Timestamp(1_000_000) });
+    for height in 1..=8 {
+        let mut sent =
+            batch(1, [Request { seq: Seq(0), operation: notice.clone().with_id(id(height)) }]);
+        sent.annex.originals.insert(0, original);
+        let sent = if height == 1 { batch(1, [offer(1, 0)]) } else { sent };
+        let executed = ledger.execute(&[block_of(2, height, [sent])]).remove(0);
+        assert_eq!(executed.effects, [Effect::Recorded(Outcome::Settled)]);
+        gateway.history.append(&FinalBlock { executed, certificate: None }).unwrap();
+    }
+    let mut jobs = all_repeats(&vec![batch(5, vec![accept(1, 0); 1000]); 40]);
+    let (mut resolver, mut turns) = (Resolver::new(gateway.history.reader()), 0);
+    while resolver.run(Duration::ZERO, mem::take(&mut jobs), &mut |_| {}).unwrap().is_some() {
+        turns += 1;
+    }
+    assert!(turns >= 40_000 * 8 / 6000, "{turns}");
+}

@@ -71,6 +71,7 @@ pub(in crate::history) struct Posting(u64);
 
 impl Posting {
     pub(in crate::history) const MAX: Self = Self((1 << POSTING_BITS) - 1);
+    pub(in crate::history) const ALL: RangeInclusive<Self> = Self(0)..=Self::MAX;
 
     /// That of these 47 bits, at position zero.
     #[inline]

@@ -20,8 +20,8 @@ use crate::{
     },
 };
 
-/// What a step of a lookup counts for even if it reads nothing.
-const STEP_BYTES: usize = 64;
+/// What a step of a lookup counts for even if it reads nothing, or shares another's read.
+const STEP_BYTES: usize = 128;
 /// What going through one bucket of an index in memory counts for.
 const BUCKET_BYTES: usize = 8 << 10;
 
@@ -80,8 +80,8 @@ impl<D: Disk> Finder<'_, D> {
         })
     }
 
-    pub(super) fn count_step(&mut self) {
-        self.scanned_bytes += STEP_BYTES;
+    pub(super) fn count_steps(&mut self, steps: usize) {
+        self.scanned_bytes += STEP_BYTES * steps;
     }
 
     /// Counts the scan of a bucket that has given these rows.

@@ -16,7 +16,7 @@ use slab::Slab;
 use super::{
     cache::Decoded,
     find::Finder,
-    question::{Found, FoundAttempt, Name, Question},
+    question::{Found, FoundAttempt, Mentions, Name, Question},
     search::{Node, Search, Source},
 };
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
         catalog::Stage,
         files::Serial,
         index::{
-            ids::{PaymentName, ids_of, keys_of, postings_of},
+            ids::{PaymentName, keys_of, postings_of},
             mentions::{Posting, Postings},
             table::Root,
         },
@@ -35,6 +35,11 @@ use crate::{
 
 /// About the memory that an open lookup takes.
 pub const LOOKUP_BYTES: usize = 384;
+
+/// One read serves no more lookups, so that it takes a few milliseconds however many wait for it.
+const SERVED_MAX: usize = 4096;
+/// Room for so many lookups is kept while there are none.
+const IDLE_SLOTS_MAX: usize = 1 << 15;
 
 /// Takes a lookup's tag, its question and what was found. It may have the lookup go on with another question.
 pub type OnAnswer<'a, T> =
@@ -88,6 +93,13 @@ impl<T: Copy> Lookups<T> {
     /// How many are open.
     pub fn count(&self) -> usize {
         self.open.len()
+    }
+
+    /// Gives back the memory of a large backlog that has ended.
+    pub fn shrink(&mut self) {
+        if self.open.is_empty() && self.open.capacity() > IDLE_SLOTS_MAX {
+            self.open = Slab::new();
+        }
     }
 
     /// Whether it has yet to be answered.
@@ -175,7 +187,7 @@ impl<T: Copy> Lookups<T> {
         slot: usize,
         on_answer: OnAnswer<'_, T>,
     ) {
-        finder.count_step();
+        finder.count_steps(1);
         match self.open[slot].search.source {
             Source::Slice => {
                 self.unfile(slot);
@@ -188,9 +200,9 @@ impl<T: Copy> Lookups<T> {
                 self.file(slot);
             }
             Source::Table(serial) => self.read_table(finder, slot, serial),
-            Source::Block(height) => self.read_block(finder, height, on_answer),
+            Source::Block(height) => self.read_block(finder, slot, height, on_answer),
             Source::Piece(serial, place, height) => {
-                self.read_piece(finder, (serial, place, height), on_answer);
+                self.read_piece(finder, slot, (serial, place, height), on_answer);
             }
             Source::End => self.conclude(finder, on_answer),
         }
@@ -216,19 +228,17 @@ impl<T: Copy> Lookups<T> {
         }
     }
 
-    /// Takes out the slots under a source whose keys lie in this range, in the order of their keys.
-    fn take_between(&mut self, source: Source, keys: RangeInclusive<Posting>) -> Vec<usize> {
-        let Some(filed) = self.filed.get_mut(&source) else { return Vec::new() };
+    /// Takes out a lookup, and others that wait for the same and whose keys lie in this range, in the order of their keys.
+    fn take_beside(&mut self, slot: usize, keys: RangeInclusive<Posting>) -> Vec<usize> {
+        let Search { source, key, .. } = self.open[slot].search;
+        let filed = self.filed.get_mut(&source).expect("every open lookup is filed");
         let range = (*keys.start(), 0)..=(*keys.end(), usize::MAX);
-        let slots = filed.extract_if(range, |_| true).map(|(_, slot)| slot).collect();
+        let mut taken = Vec::from_iter(filed.extract_if(range, |_| true).take(SERVED_MAX));
+        taken.extend(filed.take(&(key, slot)));
         if filed.is_empty() {
             self.filed.remove(&source);
         }
-        slots
-    }
-
-    fn take_all(&mut self, source: Source) -> Vec<usize> {
-        self.filed.remove(&source).into_iter().flatten().map(|(_, slot)| slot).collect()
+        taken.into_iter().map(|(_, slot)| slot).collect()
     }
 
     /// Gives a lookup that is not filed its answer.
@@ -250,8 +260,8 @@ impl<T: Copy> Lookups<T> {
 
     /// Answers the lookups that have nothing left to search.
     fn conclude<D: Disk>(&mut self, finder: &Finder<'_, D>, on_answer: OnAnswer<'_, T>) {
-        while self.filed.contains_key(&Source::End) {
-            for slot in self.take_all(Source::End) {
+        while let Some(ended) = self.filed.remove(&Source::End) {
+            for (_, slot) in ended {
                 let catalog = finder.visit.shared.catalog.read();
                 let nothing = self.open[slot].search.conclude(&catalog).map(|()| None);
                 drop(catalog);
@@ -272,7 +282,7 @@ impl<T: Copy> Lookups<T> {
 
     /// Reads the part of a table in which this lookup's key lies, for all lookups whose keys lie there.
     fn read_table<D: Disk>(&mut self, finder: &mut Finder<'_, D>, slot: usize, serial: Serial) {
-        let (source, search) = (Source::Table(serial), &self.open[slot].search);
+        let search = &self.open[slot].search;
         let (key, catalog) = (search.key, finder.visit.shared.catalog.read());
         let node = search.span().and_then(|span| span.node(&catalog));
         // The history may have changed since the lookup was filed.
@@ -289,14 +299,15 @@ impl<T: Copy> Lookups<T> {
             match &catalog.segment(first).expect("the node is that").stage {
                 Stage::Sealed { tables, .. } => (tables.ids, None),
                 Stage::Unsealed(index) => {
-                    let slots = self.take_between(source, Postings::bucket_of(key));
+                    let slots = self.take_beside(slot, Postings::bucket_of(key));
                     let keys = Vec::from_iter(slots.iter().map(|it| self.open[*it].search.key));
                     let rows = index.ids.among(first, &keys);
                     drop(catalog);
                     finder.count_scan(&rows);
+                    finder.count_steps(slots.len());
                     for search in self.within(&node, &slots) {
                         let search = &mut self.open[search].search;
-                        search.on_blocks(&node, heights_in(&node, rows_of(&rows, search)));
+                        search.on_blocks(&node, rows_of(&rows, search));
                     }
                     return self.advance(finder, &slots);
                 }
@@ -304,7 +315,8 @@ impl<T: Copy> Lookups<T> {
         };
         drop(catalog);
         let page = finder.visit.keys_beside(serial, root, key, first);
-        let slots = self.take_between(source, page.clone().unwrap_or(key..=key));
+        let slots = self.take_beside(slot, page.clone().unwrap_or(key..=key));
+        finder.count_steps(slots.len());
         let mut last = None::<(Posting, Result<Vec<Posting>, Unavailable>)>;
         for slot in self.within(&node, &slots) {
             let search = &mut self.open[slot].search;
@@ -314,7 +326,7 @@ impl<T: Copy> Lookups<T> {
             });
             match (&*rows, &skip) {
                 (Err(why), _) => search.on_failure(&node, why),
-                (Ok(rows), None) => search.on_blocks(&node, heights_in(&node, rows)),
+                (Ok(rows), None) => search.on_blocks(&node, rows),
                 (Ok(rows), Some(skip)) => {
                     let children = rows.iter().filter_map(|row| skip.child(row.position()));
                     search.on_children(&node, children);
@@ -336,10 +348,12 @@ impl<T: Copy> Lookups<T> {
     fn read_block<D: Disk>(
         &mut self,
         finder: &mut Finder<'_, D>,
+        slot: usize,
         height: Height,
         on_answer: OnAnswer<'_, T>,
     ) {
-        let mut slots = self.take_all(Source::Block(height));
+        let mut slots = self.take_beside(slot, Posting::ALL);
+        finder.count_steps(slots.len());
         let names = self.names_of(&slots);
         if let Some(rows) = finder.rows_for(height, &names) {
             self.answer_from(finder, (&rows, &names), &mut slots, on_answer);
@@ -367,19 +381,9 @@ impl<T: Copy> Lookups<T> {
         slots: &mut Vec<usize>,
         on_answer: OnAnswer<'_, T>,
     ) {
-        let mut mentions = Vec::with_capacity(names.len());
-        ids_of(&block.block.executed, |it| {
-            let name = (it.payer, it.id);
-            mentions.extend(names.contains(&name).then_some((Some(name), it.index)));
-        });
-        mentions.sort_unstable();
-        mentions.dedup();
+        let mentions = Mentions::of(block, names);
         slots.retain(|&slot| {
-            let question = self.open[slot].search.question;
-            let name = question.name();
-            let own = &mentions[mentions.partition_point(|(other, _)| *other < name)..];
-            let own = own.iter().take_while(|(other, _)| *other == name).map(|(_, index)| *index);
-            let found = question.answer_in(block, own);
+            let found = self.open[slot].search.question.answer_in(block, &mentions);
             found.map(|found| self.answer(finder, slot, Ok(Some(found)), on_answer)).is_none()
         });
     }
@@ -387,10 +391,12 @@ impl<T: Copy> Lookups<T> {
     fn read_piece<D: Disk>(
         &mut self,
         finder: &mut Finder<'_, D>,
+        slot: usize,
         (serial, place, height): (Serial, u32, Height),
         on_answer: OnAnswer<'_, T>,
     ) {
-        let slots = self.take_all(Source::Piece(serial, place, height));
+        let slots = self.take_beside(slot, Posting::ALL);
+        finder.count_steps(slots.len());
         let number = |question| match question {
             Question::Number(client, seq) => (client, seq),
             _ => unreachable!("only a number is looked for in a piece"),
@@ -437,9 +443,4 @@ fn rows_of<'a>(rows: &'a [Posting], search: &Search) -> &'a [Posting] {
     let own = postings_of(search.key);
     &rows[rows.partition_point(|row| row < own.start())
         ..rows.partition_point(|row| row <= own.end())]
-}
-
-fn heights_in<'a>(segment: &Node, rows: &'a [Posting]) -> impl Iterator<Item = Height> + use<'a> {
-    let first = segment.heights.start().0;
-    rows.iter().map(move |row| Height(first + u64::from(row.position())))
 }

@@ -1,5 +1,6 @@
 //! What can be asked of the history about one request or one payment, and how a block answers it.
 
+use hashbrown::HashSet;
 use kestrel_types::{
     AccountId, ClientId, Details, EventKind, Header, Height, MemberId, OfferEnd, Operation,
     Original, Outcome, PaymentId, Place, RulesVersion, Seq, Timestamp,
@@ -9,7 +10,7 @@ use super::{
     cache::{Decoded, Recorded},
     originals::{original_in, subject_in},
 };
-use crate::history::Attempt;
+use crate::history::{Attempt, index::ids::ids_of};
 
 /// A payment's payer and id.
 pub(in crate::history) type Name = (MemberId, PaymentId);
@@ -94,6 +95,39 @@ pub struct FoundAttempt<'a> {
     pub header: Option<&'a Header>,
 }
 
+/// The places in one block that can answer questions about some payments, sorted.
+pub(super) struct Mentions(Vec<(Name, u32)>);
+
+impl Mentions {
+    /// A block can hold thousands of returns and notices of one payment. One is enough to show that the id is in use, so
+    /// each payment has only a few places here.
+    pub(super) fn of(block: &Decoded, names: &HashSet<Name>) -> Self {
+        let (executed, mut places, mut named) =
+            (&*block.block.executed, Vec::new(), HashSet::new());
+        ids_of(executed, |mention| {
+            let name = (mention.payer, mention.id);
+            let only_names_it = |sent: Recorded<'_>| {
+                let operation = &sent.request.operation;
+                operation.earlier_payment().is_some()
+                    && operation.payment_id().map(|id| (sent.client.member, id)) != Some(name)
+            };
+            if names.contains(&name)
+                && (!block.at(mention.index).is_some_and(only_names_it) || named.insert(name))
+            {
+                places.push((name, mention.index));
+            }
+        });
+        places.sort_unstable();
+        places.dedup();
+        Self(places)
+    }
+
+    fn indexes(&self, name: Name) -> impl Iterator<Item = u32> + Clone {
+        let places = &self.0[self.0.partition_point(|(other, _)| *other < name)..];
+        places.iter().take_while(move |(other, _)| *other == name).map(|(_, index)| *index)
+    }
+}
+
 impl Found<'_> {
     /// A copy of the request, if it is one.
     pub fn to_attempt(self) -> Option<Attempt> {
@@ -144,16 +178,17 @@ impl Question {
         )
     }
 
-    /// What a block says. `indexes` are the places in it that mention the payment, rising.
+    /// What a block says.
     pub(super) fn answer_in<'a>(
         &self,
         block: &'a Decoded,
-        mut indexes: impl Iterator<Item = u32> + Clone,
+        mentions: &Mentions,
     ) -> Option<Found<'a>> {
         let (executed, header) = (&*block.block.executed, &block.block.executed.header);
         let Self::Payment { payer, id, about, .. } = *self else {
             return Some(Found::Rules(header.rules));
         };
+        let mut indexes = mentions.indexes((payer, id));
         let requests = indexes.clone().filter_map(|index| block.at(index));
         let mut uses = requests.clone().filter(|sent| {
             sent.client.member == payer && sent.request.operation.payment_id() == Some(id)
@@ -189,5 +224,35 @@ impl Question {
                 original_in(block, (payer, payee, id), (from, to), requests).map(Found::Original)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kestrel_types::{Batch, Effect, FinalBlock, Notice, NoticeKind, Request};
+
+    use super::*;
+
+    #[test]
+    fn many_notices_of_one_payment_are_one_place() {
+        let (payer, payment_id) = (MemberId(1), PaymentId([1; 16]));
+        let notice =
+            Notice { to: MemberId(2), payer, payment_id, kind: NoticeKind::Inquiry, reason: None };
+        let request = |nth| Request {
+            seq: Seq(0),
+            operation: Operation::Notify(notice.into()).with_id(PaymentId([nth; 16])),
+        };
+        let (client, (key, timeline, annex)) =
+            (ClientId { member: payer, number: 0 }, Default::default());
+        let mut block = FinalBlock::founding(Header::default());
+        let executed = Arc::make_mut(&mut block.executed);
+        executed.body.batches =
+            vec![Batch { client, key, timeline, requests: (2..202).map(request).collect(), annex }];
+        executed.effects = vec![Effect::Recorded(Outcome::Settled); 200];
+        let name = (payer, payment_id);
+        let mentions = Mentions::of(&Decoded::new(block), &HashSet::from([name]));
+        assert!(mentions.indexes(name).eq([0]));
     }
 }

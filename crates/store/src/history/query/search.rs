@@ -128,10 +128,12 @@ impl Search {
         self.spans.extend(parts.filter(|part| part.first <= part.last));
     }
 
-    /// Takes the blocks of a segment that may mention the payment, rising.
-    pub(super) fn on_blocks(&mut self, segment: &Node, heights: impl Iterator<Item = Height>) {
+    /// Takes the payment's rows in the table of a segment, rising.
+    pub(super) fn on_blocks(&mut self, segment: &Node, rows: &[Posting]) {
         let Span { first, last, .. } = self.span().expect("it has waited for this table");
-        let mut heights = heights.skip_while(|it| *it < first).take_while(|it| *it <= last);
+        let height = |row: &Posting| Height(segment.heights.start().0 + u64::from(row.position()));
+        let rows = &rows[rows.partition_point(|row| height(row) < first)..];
+        let mut heights = rows.iter().map(height).take_while(|height| *height <= last);
         self.candidates.extend(heights.by_ref().take(CANDIDATES_MAX));
         self.take_through(heights.next().map_or(*segment.heights.end(), Height::previous));
     }

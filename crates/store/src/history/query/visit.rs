@@ -286,7 +286,7 @@ impl<'a, D: Disk> Visit<'a, D> {
         key: Posting,
         height: Height,
     ) -> Result<RangeInclusive<Posting>, Unavailable> {
-        let Some(root) = table else { return Ok(Posting::default()..=Posting::MAX) };
+        let Some(root) = table else { return Ok(Posting::ALL) };
         let cursor = self.ids.entry(serial).or_insert_with(|| Cursor::new(root));
         let keys = cursor.leaf(key, &mut self.files.pages(serial)).map(|(rows, next)| {
             let first = rows.first().map_or(key, |first| key.min(*first));
