@@ -18,4 +18,6 @@ pub mod replica;
 pub mod service;
 mod since;
 pub mod snapshot_files;
+#[cfg(test)]
+mod testing;
 pub mod tokens;

@@ -156,17 +156,14 @@ impl<B: Buf> Body for Inbound<B> {
 
 #[cfg(test)]
 mod tests {
-    use std::{net::Ipv4Addr, time::Duration};
+    use std::time::Duration;
 
     use axum::http::Request;
     use futures_util::future::poll_fn;
     use http_body_util::BodyExt;
 
     use super::*;
-    use kestrel_net::{
-        budget::{Budgets, Capacity, ConnectionHandle, CpuBudget, Meter, Slots},
-        usage::Usage,
-    };
+    use crate::testing::meter;
 
     async fn open_stream() -> (h2::SendStream<Bytes>, RecvStream) {
         let (near, far) = tokio::io::duplex(1 << 16);
@@ -183,14 +180,7 @@ mod tests {
 
     #[tokio::test]
     async fn input_keeps_its_own_date_on_a_stream_that_is_never_read_to_its_end() {
-        let capacity = Capacity { members_connections: 1, settling_threads: 1 };
-        let cpu = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
-        let budgets = Budgets::new(capacity, Slots::new(1, 1), cpu);
-        let meter = Meter::open(
-            &budgets,
-            Usage::default(),
-            ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()),
-        );
+        let meter = meter();
         let (mut sender, stream) = open_stream().await;
         let (mut body, pump) = split::<Bytes>(stream, None, meter.lease(0));
         let dates = [1, 2, 3].map(|seconds| Instant::now() + Duration::from_secs(seconds));

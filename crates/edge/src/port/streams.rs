@@ -66,7 +66,7 @@ async fn answer(
         Responses::new(call.clone(), responder.send_response(head, false).ok()?, outlet);
     match opened {
         Opened::Submit(stream) => {
-            let messages = Messages::new(call.upload(body?, true));
+            let messages = Messages::new(call.upload(body?, true).freed_after_each_message());
             submit(HotSubmit::new(*stream, pump.clone(), messages, responses), line).await
         }
         Opened::Feed(feed) => follow(HotFeed { feed: *feed, responses }, line).await,

@@ -36,8 +36,9 @@ pub(super) struct Upload<B> {
     body: B,
     framing: Framing,
     meter: Arc<Meter>,
-    /// For the largest message so far, since a stream's buffer never shrinks.
+    /// For the largest message so far, unless the reader `frees_buffer` after each. tonic's never shrinks.
     buffer: Lease,
+    frees_buffer: bool,
     quantum_left: usize,
     /// What completes a large message, kept for the next poll.
     withheld: Option<Polled>,
@@ -100,6 +101,14 @@ impl Framing {
         longest
     }
 
+    /// The length of the message that has begun to arrive, as far as it is known.
+    fn open_length(&self) -> usize {
+        match *self {
+            Self::Whole(length) | Self::Message { length, .. } => length,
+            Self::Prefix(..) => 0,
+        }
+    }
+
     fn end(&mut self) -> Longest {
         let completed = if let Self::Whole(length) = self { std::mem::take(length) } else { 0 };
         Longest { begun: 0, completed }
@@ -115,7 +124,21 @@ impl<B> Upload<B> {
     ) -> Self {
         let (meter, buffer) = (meter.clone(), meter.lease(0));
         let (quantum_left, withheld) = (QUANTUM_BYTES, None);
-        Self { body, framing, meter, buffer, quantum_left, withheld, is_large_due }
+        Self {
+            body,
+            framing,
+            meter,
+            buffer,
+            frees_buffer: false,
+            quantum_left,
+            withheld,
+            is_large_due,
+        }
+    }
+
+    /// For a reader that asks for more only when it holds nothing but the start of the next message.
+    pub(super) fn freed_after_each_message(self) -> Self {
+        Self { frees_buffer: true, ..self }
     }
 }
 
@@ -129,6 +152,10 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for Upload<B> {
             return Poll::Pending;
         } else if let Some(polled) = self.withheld.take() {
             return Poll::Ready(polled);
+        }
+        if self.frees_buffer {
+            let bytes = self.buffer.bytes().min(self.framing.open_length());
+            self.buffer.resize(bytes);
         }
         let quantum_left = std::mem::replace(&mut self.quantum_left, QUANTUM_BYTES);
         if quantum_left == 0 {
@@ -160,7 +187,11 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for Upload<B> {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::stream;
+    use http_body_util::{BodyExt, StreamBody};
+
     use super::*;
+    use crate::testing::meter;
 
     #[test]
     fn the_ends_of_messages_are_found_however_the_stream_is_cut() {
@@ -181,6 +212,20 @@ mod tests {
             );
             assert!(matches!(framing, Framing::Prefix(0, 0)));
         }
+    }
+
+    #[tokio::test]
+    async fn a_stream_that_once_sent_a_large_message_is_not_charged_for_it_for_ever() {
+        let meter = meter();
+        let message = [&[0], &20_000u32.to_be_bytes()[..], &[7; 20_000]].concat();
+        let frames = message.chunks(8000).map(|it| Ok(Frame::data(Bytes::copy_from_slice(it))));
+        let body = StreamBody::new(stream::iter(frames));
+        let upload = Upload::new(body, Framing::new(true), &meter, Arc::default());
+        let (mut upload, mut held) = (upload.freed_after_each_message(), Vec::new());
+        while upload.frame().await.is_some() {
+            held.push(meter.held_bytes());
+        }
+        assert_eq!((held, meter.held_bytes()), (vec![20_000 - SMALL_MESSAGE_BYTES; 3], 0));
     }
 
     #[test]

@@ -142,7 +142,8 @@ impl EventQueue {
         let page = Vec::from_iter(state.events.drain(..count));
         state.events.shrink_to((2 * count).max(UNLEASED_BYTES / size_of::<FeedEvent>()));
         state.weight -= weight;
-        state.is_due = next.height <= through;
+        // Events above `through` may have had their turn since the caller read that.
+        state.is_due = next.height <= through || state.is_due && !state.events.is_empty();
         state.from = state.from.max(next);
         state.resize_lease();
         Some((page, state.from))
@@ -168,26 +169,20 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+    use std::sync::Arc;
 
-    use kestrel_net::{
-        budget::{Budgets, Capacity, ConnectionHandle, CpuBudget, Meter, Slots},
-        usage::Usage,
-    };
+    use kestrel_net::budget::Meter;
     use kestrel_types::*;
 
     use super::*;
+    use crate::testing::meter;
 
     fn at(height: u64, index: u32) -> Place {
         Place { height: Height(height), index }
     }
 
     fn open(from: Place) -> (EventQueue, Arc<Meter>) {
-        let capacity = Capacity { members_connections: 1, settling_threads: 1 };
-        let cpu = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
-        let handle = ConnectionHandle::new(Ipv4Addr::LOCALHOST.into());
-        let budgets = Budgets::new(capacity, Slots::new(1, 1), cpu);
-        let meter = Meter::open(&budgets, Usage::default(), handle);
+        let meter = meter();
         (EventQueue::new(from, Waker::noop().clone(), meter.lease(0)), meter)
     }
 
@@ -221,6 +216,14 @@ mod tests {
             (queue.queued(), take(&queue, 9)),
             (Queued::Due, Some((vec![at(7, 0)], at(10, 0))))
         );
+    }
+
+    #[test]
+    fn an_event_that_falls_due_while_a_page_is_taken_stays_due() {
+        let (queue, _) = open(at(1, 0));
+        push(&queue, [at(5, 0), at(6, 0)]);
+        queue.make_due();
+        assert_eq!((take(&queue, 5).unwrap().0, queue.queued()), (vec![at(5, 0)], Queued::Due));
     }
 
     #[test]

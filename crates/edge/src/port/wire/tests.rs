@@ -1,17 +1,13 @@
 //! The framer against the `h2` library: as its caller, which checks every window, and as a second server, which
 //! must make the same of random frames. `FRAMER_SEEDS` says how many seeds each test tries.
 
-use std::{collections::BTreeMap, net::Ipv4Addr, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use h2::{Reason, RecvStream, server::SendResponse};
 use http_body_util::BodyExt;
-use kestrel_net::{
-    budget::{Budgets, Capacity, ConnectionHandle, CpuBudget, Meter, Slots},
-    usage::Usage,
-};
 use rand::prelude::*;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex},
@@ -25,6 +21,7 @@ use crate::port::{
     framer::{MEMBER_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     inbound,
 };
+use crate::testing::meter;
 
 /// The clock is paused, and moves only when every task waits.
 const STALL: Duration = Duration::from_secs(3600);
@@ -56,13 +53,6 @@ fn builder() -> h2::server::Builder {
     builder.header_table_size(0).initial_window_size(STREAM_WINDOW_BYTES);
     builder.initial_connection_window_size(MEMBER_WINDOW_BYTES);
     builder
-}
-
-fn meter() -> Arc<Meter> {
-    let capacity = Capacity { members_connections: 1, settling_threads: 1 };
-    let cpu = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
-    let handle = ConnectionHandle::new(Ipv4Addr::LOCALHOST.into());
-    Meter::open(&Budgets::new(capacity, Slots::new(1, 1), cpu), Usage::default(), handle)
 }
 
 /// A stream is hot if there is room, but for every fifth. From the first on, another task reads the socket, as a lane does.
