@@ -1,5 +1,6 @@
 //! The Rust client, and the commands that are built on it, against real processes.
 
+mod aliases;
 mod answers;
 mod commands;
 mod details;
@@ -9,6 +10,7 @@ mod events;
 mod failover;
 mod flood;
 mod impostor;
+mod inbox;
 mod missing_history;
 mod notices;
 mod numbering;

@@ -27,7 +27,11 @@ async fn a_command_pays_once_under_any_since_and_only_if_the_history_reaches_bac
     let commands = [
         format!("transfer --from 10 --to 20 --amount 1 --id {} --since {time}", id("a")),
         format!("transfer --from 10 --to 20 --amount 2 --id {} --since {}", id("b"), first.height),
-        format!("return {} --reason FOCR --as 2 --id {} --since {time}", id("b"), id("c")),
+        format!(
+            "return {} --payer 1 --reason FOCR --as 2 --id {} --since {time}",
+            id("b"),
+            id("c")
+        ),
         format!("withdraw 10 --amount 4 --reference out --since {time}"),
         format!("account issue 10 --amount 8 --reference in --since {time}"),
     ];

@@ -1,5 +1,6 @@
 //! The messages that move no money: a recall (camt.056), its refusal (camt.029) and a request for a status (pacs.028).
 
+use kestrel_client::Subject;
 use kestrel_types::{MemberId, NoticeKind, Reason};
 
 use super::{
@@ -44,6 +45,10 @@ impl Reader<'_> {
     }
 
     pub(super) fn refusals(&self, message: Element<'_>) -> Result<Vec<Item>> {
+        // The assignee may be the clearing system.
+        let assignee = message.find(&["Assgnmt", "Assgne", "Agt"])?;
+        let assignee = parties::member(self.directory, assignee).ok().flatten();
+        let assignee = assignee.filter(|it| *it != MemberId::OPERATOR);
         let of_message = message.find(&["Sts", "Conf"])?;
         let refusal = |transaction: Element<'_>| {
             let status = transaction.find(&["TxCxlSts"])?.or(of_message);
@@ -54,7 +59,7 @@ impl Reader<'_> {
                     "is {text}, but only a refusal (RJCR) can be sent: agree with a pacs.004"
                 )));
             }
-            let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
+            let payer = parties::payer(self.directory, transaction, self.terms.payer)?.or(assignee);
             self.notice(
                 transaction,
                 NoticeKind::RecallRefusal,
@@ -90,8 +95,9 @@ impl Reader<'_> {
             original,
         };
         let id = ids::of_notice(kind, payment_id, &name);
-        let item =
-            Item::new(transaction.line(), id, Names { transaction: Some(name), ..names }, action);
+        let names = Names { transaction: Some(name.clone()), ..names };
+        let item = Item::new(transaction.line(), id, names, action)
+            .named(Subject::Notice(kind, payment_id), &name);
         Ok(Item { details: self.shared.with(transaction)?.into_details(), ..item })
     }
 

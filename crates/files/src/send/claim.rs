@@ -4,7 +4,7 @@
 //! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
-use std::ops::Range;
+use std::{collections::HashSet, ops::Range};
 
 use kestrel_client::Error;
 use kestrel_types::{AccountId, Amount, Height, Operation, PaymentId, Place, Seq, Transfer};
@@ -69,12 +69,6 @@ impl Content {
         items.iter().any(|item| payer(item) == self.payer)
     }
 
-    /// The claim that this payer's message is sent under `new_name`, and so never under a third.
-    pub(super) fn renaming(&self, old_name: &str, new_name: &str) -> Operation {
-        let id = PaymentId::from_name(&format!("renamed\0{old_name}\0{}", self.payer));
-        claim(id, format!("renamed {}", digest([new_name])))
-    }
-
     /// The claim that this is the content of `name` after so many earlier versions.
     pub(super) fn claim(&self, name: &str, version: usize, kind: Kind) -> Operation {
         let Self { count, written, paid, payer } = self;
@@ -119,6 +113,15 @@ impl Run<'_> {
     }
 }
 
+/// For each payer of the rows, the claim that its part of the message `old_name` is sent under `new_name`, and so never
+/// under a third. That of the first row comes first.
+pub(super) fn of_payers(items: &[Item], old_name: &str, new_name: &str) -> Vec<Operation> {
+    let (mut seen, reference) = (HashSet::new(), format!("renamed {}", digest([new_name])));
+    let firsts = items.iter().filter(|it| seen.insert(it.origin.written.split('\0').next()));
+    let id = |item| PaymentId::from_name(&format!("renamed\0{old_name}\0{}", payer(item)));
+    firsts.map(|item| claim(id(item), reference.clone())).collect()
+}
+
 /// The claim that a row's id stands for these parties, and a `TxId` for this text and date too.
 ///
 /// The ledger itself refuses the id with another amount or reference, so those are part of the name, and a row that
@@ -138,9 +141,13 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {written}"))
 }
 
-/// The claim that uses up the `TxId` beside a UETR, so that it is paid neither alone nor beside another.
-pub(super) fn of_uetr(item: &Item) -> Option<Operation> {
-    Some(claim(item.origin.id_without_uetr?, format!("uetr {}", item.id)))
+/// The claim that uses up one of a row's aliases. For the `TxId` beside a UETR, that keeps it from being paid alone or
+/// beside another.
+pub(super) fn of_alias(item: &Item, alias: PaymentId) -> Operation {
+    match item.id_without_uetr() == Some(alias) {
+        true => claim(alias, format!("uetr {}", item.id)),
+        false => item.origin.aliases.subject.claim(item.id).with_id(alias),
+    }
 }
 
 /// The claim that uses up the id of an instant payment whose time is up, so that no attempt which is still on its way
@@ -149,7 +156,7 @@ pub(super) fn of_late_offer(id: PaymentId) -> Operation {
     claim(id, LATE_OFFER.into())
 }
 
-pub(super) fn is_of_late_offer(operation: &Operation) -> bool {
+pub(crate) fn is_of_late_offer(operation: &Operation) -> bool {
     *operation.inner() == nothing(LATE_OFFER.into())
 }
 
@@ -265,8 +272,8 @@ mod tests {
             let terms = Terms { message_id: message_id.map(String::from), ..Terms::default() };
             PaymentFile::read(bytes, &directory, &terms).unwrap().items
         };
-        let wages =
-            Content::of(&read(include_bytes!("../../../../docs/files/wages.csv"), Some("wages")));
+        let rows = read(include_bytes!("../../../../docs/files/wages.csv"), Some("wages"));
+        let wages = Content::of(&rows);
         let offer = read(include_bytes!("../../../../docs/files/pacs.008.xml"), None);
         let place = Place { height: kestrel_types::Height(1), index: 0 };
         for (kind, word) in
@@ -287,16 +294,16 @@ mod tests {
         let mut by_name = offer[0].clone();
         by_name.origin.source = IdSource::Transaction;
         let mut with_both = offer[0].clone();
-        with_both.origin.id_without_uetr = Some(PaymentId::from_name("transaction\x00000001"));
+        with_both.names.transaction = Some("000001".into());
         let message = include_bytes!("../../../../docs/files/pacs.008.xml");
         let mut message = PaymentFile::read(message, &directory, &Terms::default()).unwrap();
         message.message_id = Some("1".into());
         let claims = [
             wages.claim("wages", 0, Kind::Cleared),
-            wages.renaming("1", "2"),
+            of_payers(&rows, "1", "2").remove(0),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
-            of_uetr(&with_both).unwrap(),
+            of_alias(&with_both, with_both.id_without_uetr().unwrap()),
         ];
         let (client, seq, _) = of_late_run("wages");
         let sampled = slot_id(&likeness(&message, &offer[0]).unwrap(), 0);
