@@ -258,7 +258,7 @@ pub(super) async fn send_response(
 
 /// Ready once the caller has read most of what was sent before. `None` if the stream has been reset.
 pub(super) fn poll_room(
-    stream: &mut SendStream<Chunk>,
+    stream: &mut SendStream<impl bytes::Buf>,
     context: &mut Context<'_>,
 ) -> Poll<Option<()>> {
     stream.reserve_capacity(1);
@@ -267,5 +267,32 @@ pub(super) fn poll_room(
             return Poll::Ready(None);
         }
     }
+    // A byte that an idle stream kept would be missed by a caller that returns its window only when all is spent.
+    stream.reserve_capacity(0);
     Poll::Ready(Some(()))
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_that_has_found_room_keeps_none_of_the_connections_window() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (client, server) = tokio::join!(h2::client::handshake(near), server::handshake(far));
+        let ((mut client, connection), mut server) = (client.unwrap(), server.unwrap());
+        tokio::spawn(connection);
+        let (mut calls, mut streams) = (Vec::new(), Vec::<SendStream<Bytes>>::new());
+        for _ in 0..2 {
+            let request = Request::post("https://replica/").body(()).unwrap();
+            calls.push(client.send_request(request, false).unwrap());
+            let (_, mut responder) = server.accept().await.unwrap().unwrap();
+            streams.push(responder.send_response(Response::new(()), false).unwrap());
+        }
+        poll_fn(|context| poll_room(&mut streams[0], context)).await.unwrap();
+        streams[1].reserve_capacity(1 << 20);
+        assert_eq!(streams[1].capacity(), 65_535);
+    }
 }
