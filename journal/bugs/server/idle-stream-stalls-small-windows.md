@@ -1,6 +1,6 @@
 # An idle stream stalled a channel with small windows
 
-**Status:** fixed.
+**Status:** partly fixed. A caller that returns its window only at exactly zero can still stall.
 
 ## How it showed
 
@@ -12,7 +12,9 @@ A hot stream kept its unused credit while it was idle. `h2` counted that part of
 
 ## Fix
 
-The framer follows what `h2` has left of the connection's window. Below 2 KiB, idle streams refund their credit. A stream that goes through `h2` likewise gives back the byte that it reserved to learn of room. So the two ends agree whenever it matters, whatever the caller's rule for returning window.
+The framer follows what `h2` has left of the connection's window. Below 2 KiB, idle streams refund their credit. A stream that goes through `h2` likewise gives back the byte that it reserved to learn of room.
+
+With 20 or 100 streams, a caller that returns its window only at exactly zero still stalled for 3 s in 2 of about 180 random connections, with 1 and 3 bytes left. The likely cause is that `h2` passes a byte that was given back to another stream, and does not wake the connection. That was not confirmed, and no test shows it.
 
 Smaller draws would have cured only this caller, and a timer would have left a stall of its length.
 
