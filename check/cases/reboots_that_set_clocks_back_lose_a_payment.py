@@ -15,11 +15,6 @@ import time
 
 from known_kit import IS_CONTROL, RAW, WALL, Site, transfer, until, verdict
 
-
-def has_restarted(i):
-    return "the replica restarts" in (site.home / f"{i}.log").read_text()
-
-
 site = Site()
 lost = site.home / "lost"
 lost.write_bytes(bytes(8))
@@ -40,15 +35,18 @@ site.signal(signal.SIGSTOP, 3)
 time.sleep(7)  # Its links end, so nothing from after the snapshot waits in its sockets.
 saved_at, snapshot = time.monotonic(), site.running.pop(3)
 site.start_with_clocks(4, 5, 6)
-for i in 4, 5, 6:
+
+
+def is_ready_or_vouched_for(i):
     own = ["--config", site.dir / f"replica-{i}/replica.toml", "--set", f'witness_dir="{site.memory}/a{i}"']
-    until("a true vouch", lambda i=i, own=own: site.ready(i, seconds=0) or site.cli("vouch", *own)[0] == 0)
-if not IS_CONTROL:
-    # The three that stayed up cannot rule out that they were restored together.
-    own = ["--config", site.dir / "replica-0/replica.toml", "--set", f'witness_dir="{site.memory}/a0"']
-    until("a true vouch", lambda: site.cli("vouch", *own) and has_restarted(0))
-    until("the others' restarts", lambda: has_restarted(1) and has_restarted(2))
-assert site.ready(0, 1, 2, 4, 5, 6)
+    is_ready = site.ready(i, seconds=0)
+    if not is_ready:
+        site.cli("vouch", *own)
+    return is_ready
+
+
+# The three that stayed up need vouches too, since they cannot rule out that they were restored together.
+until("true vouches", lambda: all([is_ready_or_vouched_for(i) for i in (4, 5, 6, 0, 1, 2)]), seconds=180)
 
 site.stop(4, 5, 6)
 site.stop(0, 1, 2)

@@ -39,13 +39,13 @@ Any reading that shows lost time stops all counting, until such a majority contr
 - **One restored machine was acquitted by three sound peers that had been stopped for a night,** and lost a payment. Their readings allowed for 21 s of drift, so they could tell nothing, but they counted against the accuser. Release 0.4.0 counted so too.
   A witness now counts against an accuser only if its wall clock does not show lost time either. Treating every long absence as a reboot would also do, but would widen the stall to peers that never rebooted.
   `peers_that_cannot_tell_outvote_one_that_can.py`.
-- **A machine that booted with a wrong wall clock kept a wrong boot date,** so correcting that clock no longer ended the stall. One witness used to replace it. While no witness agrees with its own clock, it now saves a date on which two witnesses agree.
+- **A machine that booted with a wrong wall clock kept a wrong boot date,** so correcting that clock no longer ended the stall. One witness used to replace it. While no witness agrees with its own clock, it now saves a date on which a majority agrees. A first version took that of any two, and so let three wrong clocks stall it later.
   `corrected_wall_clock_does_not_end_the_stall.py`.
 
 ## What it costs
 
 - With three replicas down, one rebooted peer and one wrong wall clock now stall the rest. Before, all three peers had to have rebooted. Three restored machines and a rebooted one with a right clock look just the same, so no safe rule avoids this.
-- So do three that stayed up, beside one that is down and three rebooted ones with wrong wall clocks. That already took vouches for the rebooted ones, and now takes one more.
+- So do three that stayed up, beside one that is down and three rebooted ones with wrong wall clocks. That already took vouches for the rebooted ones, and now takes at least one more.
 - The replica whose own wall clock is wrong can be in doubt too, so such a stall may take two vouches.
 - A rebooted peer counts after the round trip to the third nearest peer, and not to the nearest.
 - A machine that was apart from every majority can hide a restore of 1.8 s for each hour of that. Peers' readings already conceded more.

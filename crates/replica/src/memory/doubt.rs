@@ -99,7 +99,7 @@ pub(super) struct Doubt {
     pub(super) relies_on_memory: bool,
     peers: [Peer; REPLICA_IDS],
     accusation: Option<Accusation>,
-    /// A boot date on which two wall clocks have agreed, and when. A majority has yet to bear it out.
+    /// A boot date on which wall clocks have agreed, and when. A majority has yet to bear it out.
     next_date: Option<(Duration, BootDate)>,
     /// When a fresh replica met its first witness, for as long as it takes all that it meets for witnesses.
     first_met_at: Option<Duration>,
@@ -265,7 +265,7 @@ impl Doubt {
         }
     }
 
-    /// Proposes this machine's own boot date if any witness agrees with it, and otherwise one on which two agree.
+    /// Proposes this machine's own boot date if any witness agrees with it, and otherwise one on which a majority does.
     fn note_boot_date(
         &mut self,
         from: ReplicaId,
@@ -280,8 +280,11 @@ impl Doubt {
                 .filter(|it| date.is_near(*it))
                 .count()
         };
-        let date =
-            if agreeing(own) > 0 { Some(own) } else { (agreeing(theirs) > 1).then_some(theirs) };
+        let date = if agreeing(own) > 0 {
+            Some(own)
+        } else {
+            (agreeing(theirs) >= self.voters.quorum()).then_some(theirs)
+        };
         self.next_date = self.next_date.or(date.map(|it| (now, it)));
     }
 

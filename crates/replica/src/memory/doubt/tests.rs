@@ -196,6 +196,15 @@ fn a_machine_that_booted_with_a_wrong_wall_clock_counts_a_rebooted_peer_once_tha
 }
 
 #[test]
+fn three_wrong_wall_clocks_do_not_replace_its_boot_date() {
+    let peers = |ids: [u8; 3], kind| ids.map(|id| (ReplicaId(id), kind));
+    let mut machine = Machine { peers_wall_ms: 3000, ..Machine::sound(7) };
+    machine.ever_counted(&peers([1, 2, 3], Kind::Witness), 0, 10);
+    machine.peers_wall_ms = 0;
+    assert_eq!(machine.ever_counted(&peers([4, 5, 6], Kind::Rebooted), 0, 4).len(), 3);
+}
+
+#[test]
 fn a_long_wait_in_doubt_does_not_pass_for_drift() {
     let peers = Vec::from_iter((1..4).map(|id| (ReplicaId(id), Kind::Rebooted)));
     let beats = (4 * HOUR_MS / BEAT_MS) as usize;
