@@ -1,6 +1,6 @@
 # Answering a repeat without reading its block
 
-**Status:** current.
+**Status:** partly replaced by [resolving by block](resolving-by-block.md).
 
 **Summary:** The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work.
 

@@ -1,13 +1,15 @@
 """Paying by id, with a bearer key and with a signing key."""
 
+import time
 import uuid
 from pathlib import Path
 
 import pytest
 from cluster import FUNDS, dev
 
-from kestrel import Conflict, InvalidProof, Linked, Receipt, Transfer, payment_id_of
+from kestrel import Conflict, InvalidProof, Linked, Receipt, Transfer, Unknown, payment_id_of
 from kestrel.v1.ledger_pb2 import Cursor, FindPaymentsRequest, FindPaymentsResponse
+from kestrel.v1.operation_pb2 import Request
 
 UETR = "eb6305c9-1f7f-49de-aed0-16487c27b42d"
 
@@ -65,3 +67,19 @@ def test_a_search_shows_nothing_of_others_references(tmp_path: Path, own: int) -
         pay(2, 1 if own else 68_000)
         assert cursor() == before
         assert len(asker.find_payments(reference="salary").entries) == own
+
+
+def test_a_payment_that_is_mistimed_after_a_long_wait_does_not_blame_the_clock(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def date_long_ago(wire: list[Request]) -> None:
+        for request in wire:
+            request.created_s = int(time.time()) - 3600
+
+    with dev(tmp_path, 1, "--signed") as cluster, cluster.client(1) as bank:
+        monkeypatch.setattr(bank, "_date", date_long_ago)
+        with pytest.raises(Unknown, match="check your clock"):
+            bank.pay(UETR, Transfer(101, 201, 5))
+        monkeypatch.setattr("kestrel.client.OUTDATED_AFTER_S", 0.0)
+        with pytest.raises(Unknown, match="waited too long"):
+            bank.pay(UETR, Transfer(101, 201, 5))
