@@ -1,6 +1,7 @@
 # Verdict: holds (core)
 """All replicas are down for three days, and come back. Until the operator confirms the date, a bank sends a new payment
-as the manual teaches: with an id, and the time of its instruction as `since`. It uses HTTP, the command line and Python.
+as the manual teaches: with an id, and the time of its instruction as `since`.
+It uses HTTP, the command line and Python.
 
 Promised (docs/guarantees.md, "The date" and "Clocks"): "A replica that cannot tell the date refuses payments with a
 retryable error", and "Payments wait". docs/runbooks.md: they "get the retryable error `stalled`".

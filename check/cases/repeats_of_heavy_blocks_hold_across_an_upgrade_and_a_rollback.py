@@ -1,6 +1,6 @@
 # Verdict: holds (upgrade)
-"""Release 0.4.0 and this build take turns on one disk. Each makes more than a segment of payments with large details, and
-repeats some of all that were made so far.
+"""Release 0.4.0 and this build take turns on one disk. Each makes more than a segment of payments with large details,
+and repeats some of all that were made so far.
 
 Promised (docs/versions.md): stored data opens in every later build, and a rollback works until new rules are activated.
 This build's indexes have directories of heavy blocks, which 0.4.0 must pass over, and 0.4.0's have none.
