@@ -2,12 +2,22 @@
 
 import time
 import uuid
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 from cluster import FUNDS, dev
 
-from kestrel import Conflict, InvalidProof, Linked, Receipt, Transfer, Unknown, payment_id_of
+from kestrel import (
+    Conflict,
+    Invalid,
+    InvalidProof,
+    Linked,
+    Receipt,
+    Transfer,
+    Unknown,
+    payment_id_of,
+)
 from kestrel.v1.ledger_pb2 import Cursor, FindPaymentsRequest, FindPaymentsResponse
 from kestrel.v1.operation_pb2 import Request
 
@@ -83,3 +93,11 @@ def test_a_payment_that_is_mistimed_after_a_long_wait_does_not_blame_the_clock(
         monkeypatch.setattr("kestrel.client.OUTDATED_AFTER_S", 0.0)
         with pytest.raises(Unknown, match="waited too long"):
             bank.pay(UETR, Transfer(101, 201, 5))
+
+
+def test_a_since_from_a_fast_clock_is_invalid_if_the_gateway_knows_the_date(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("kestrel.since.LEAD_S_MAX", 7200.0)
+    with dev(tmp_path, 1) as cluster, cluster.client(1) as bank, pytest.raises(Invalid):
+        bank.pay(UETR, Transfer(101, 201, 5), since=datetime.now(UTC) + timedelta(hours=1))

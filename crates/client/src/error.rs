@@ -162,8 +162,8 @@ pub enum Obstacle {
     Outdated,
     /// The ledger's date has not reached the payment's `since`, although this machine's clock has.
     #[error(
-        "the ledger's date is behind this machine's clock, and has not reached `since`. Either the \
-         operator has yet to confirm the date, or that clock is fast: send the same again later"
+        "the ledger's date is behind this machine's clock, and has not reached `since`. The \
+         operator may have yet to confirm the date: send the same again later"
     )]
     DateBehind,
     /// A recovery ended the timeline in which the request was first sent.

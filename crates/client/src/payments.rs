@@ -168,7 +168,7 @@ impl Client {
         Ok(!self.header(Some(first.decision.place.height)).await?.0.rules.has_details())
     }
 
-    async fn own_payment(
+    pub(crate) async fn own_payment(
         &self,
         id: PaymentId,
         search: PaymentSearch,

@@ -7,14 +7,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_types::{Height, Operation, PaymentId, ReadToken, Seq, TimelineId, Timestamp};
 
-use crate::{Client, Decision, Error, Freshness, Obstacle, protocol::Origin};
+use crate::{Client, Decision, Error, Freshness, Obstacle, PaymentSearch, protocol::Origin};
 
 /// A time from a clock that is a little fast waits for the ledger's date, for at most this long.
 const WAIT_MAX: Duration = Duration::from_secs(30);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
-/// A time that the ledger is far from is an error only if it is this far ahead of this machine's clock too.
+/// A time that is this far ahead of both the ledger and this machine's clock is an error.
 const LEAD_MAX: Duration = Duration::from_secs(5);
-/// Otherwise the ledger's date is behind, and is looked at this often.
+/// A ledger whose date is in doubt is looked at this often.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A point before a payment's first attempt. Every attempt must name the same one, so it is never "now".
@@ -183,9 +183,7 @@ impl Client {
             let Some(lead) = time.0.checked_sub(self.header(None).await?.0.time.0) else { break };
             let mut pause = Duration::from_micros(lead).max(PAUSE_MIN);
             if waited + pause > patience.min(WAIT_MAX) {
-                if Duration::from_micros(time.0)
-                    > UNIX_EPOCH.elapsed().unwrap_or_default() + LEAD_MAX
-                {
+                if Box::pin(self.is_in_the_future(time)).await {
                     let detail = "`since` is in the ledger's future: give a time from before the first attempt";
                     return Err(Error::Invalid(detail.into()));
                 }
@@ -198,5 +196,17 @@ impl Client {
             tokio::time::sleep(pause).await;
         }
         Ok(())
+    }
+
+    /// Whether a time that the ledger has not reached is too far ahead, and the ledger's date not merely in doubt. This
+    /// machine's clock may be the cause, so a gateway is asked too: it refuses a search since then if it knows the date.
+    async fn is_in_the_future(&self, time: Timestamp) -> bool {
+        if Duration::from_micros(time.0) > UNIX_EPOCH.elapsed().unwrap_or_default() + LEAD_MAX {
+            return true;
+        }
+        let id = PaymentId::from_name("any");
+        let mut search = PaymentSearch::by_id(id);
+        search.0.since_time_us = Some(time.0);
+        matches!(self.own_payment(id, search, Freshness::Session).await, Err(Error::Invalid(_)))
     }
 }

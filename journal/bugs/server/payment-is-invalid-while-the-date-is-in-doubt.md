@@ -12,12 +12,10 @@ The gateway and both clients compared `since` with the newest block's date, and 
 
 ## Fix
 
-The gateway answers that the date is in doubt, and lets a search go on. The clients call a time invalid only if it is ahead of their own clock too. Otherwise they wait until their deadline, and the outcome is then not yet known.
+The gateway answers that the date is in doubt, and lets a search go on. The clients call a time invalid only if it is ahead of their own clock too, or if a gateway refuses a search since then. Otherwise they wait until their deadline, and the outcome is then not yet known.
+
+The first fix went by the client's clock alone. A machine whose clock was an hour ahead then waited out its deadline, which `file_from_a_fast_clock_is_paid_twice.py` showed.
 
 ## Test
 
 `payment_is_called_invalid_while_the_date_is_in_doubt.py`.
-
-## Cost
-
-A machine whose own clock is far ahead now learns that at its deadline, and not at once.

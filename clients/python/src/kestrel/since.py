@@ -17,9 +17,9 @@ if TYPE_CHECKING:
 # A time from a clock that is a little fast waits for the ledger's date, for at most this long.
 WAIT_S_MAX = 30.0
 PAUSE_S_MIN = 0.1
-# A time that the ledger is far from is an error only if it is this far ahead of this machine's
-# clock too. Otherwise the ledger's date is behind, and is looked at every so often.
+# A time that is this far ahead of both the ledger and this machine's clock is an error.
 LEAD_S_MAX = 5.0
+# A ledger whose date is in doubt is looked at this often.
 RECHECK_S = 0.5
 
 
@@ -65,7 +65,7 @@ def _wait_for_date(client: "Client", since_us: int) -> None:
             return
         pause_s = max(lead_us / 1e6, PAUSE_S_MIN)
         if waited_s + pause_s > min(WAIT_S_MAX, client._deadline_s):
-            if since_us / 1e6 > time.time() + LEAD_S_MAX:
+            if _is_in_the_future(client, since_us):
                 raise errors.Invalid(
                     "`since` is in the ledger's future: give a time from before the first attempt"
                 )
@@ -73,11 +73,27 @@ def _wait_for_date(client: "Client", since_us: int) -> None:
             if time.monotonic() - begun + pause_s > client._deadline_s:
                 raise errors.Unknown(
                     "the ledger's date is behind this machine's clock, and has not reached "
-                    "`since`. Either the operator has yet to confirm the date, or that clock is "
-                    "fast: send the same again later"
+                    "`since`. The operator may have yet to confirm the date: "
+                    "send the same again later"
                 )
         waited_s += pause_s
         time.sleep(pause_s)
+
+
+def _is_in_the_future(client: "Client", since_us: int) -> bool:
+    """Whether a time that the ledger has not reached is too far ahead, and its date not in doubt.
+
+    This machine's clock may be the cause, so a gateway is asked too. It refuses a search since
+    then if it knows the date.
+    """
+    if since_us / 1e6 > time.time() + LEAD_S_MAX:
+        return True
+    search = ledger_pb2.FindPaymentsRequest(payment_id="f" * 32, since_time_us=since_us)
+    try:
+        client._read("Ledger/FindPayments", search, ledger_pb2.FindPaymentsResponse)
+    except errors.KestrelError as error:
+        return isinstance(error, errors.Invalid)
+    return False
 
 
 def _floor(client: "Client") -> int:
