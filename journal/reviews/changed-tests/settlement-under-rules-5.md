@@ -10,5 +10,8 @@
 | `program_closes_tomorrow_by_a_slip.py` | The currency is net, and the creditor is settled too. | Otherwise neither the record nor the next close is possible. |
 | `test_a_day_is_closed_and_settled_once`, now `test_a_day_is_closed_once_and_needs_a_model` | It demands the old record's refusal. Its checks of a repeat, a receipt and the unchanged trial balance have moved to the test of a net settlement. | As above. |
 | The outside check | Under rules 5 it makes its currency net, and its model has the net rules. | Every settlement would have been refused. It now also judges net settlements, which it never sent. |
-| The story of the golden files | It adds a late choice of net, records of zero, a wrong date and a repeat. | Random records no longer reach those refusals. |
+| The story of the golden files | It adds a late choice of net, records of zero, a wrong date and a repeat. It sends the record in the currency with no model once, and no longer twice. | Random records no longer reach those refusals. Rules 5 refuse both copies alike, so a net settlement now shows `already_settled`. |
 | `an_idle_leader_cuts_a_block_when_a_hold_is_due_and_once_a_minute` | The case that waits 100 ms is of a hold due in 1 µs, and no longer of an overdue one. | Waiting for an overdue one [was the bug](../../bugs/rules/expiries-wait-behind-another-member.md). A new test has that case. |
+| `_execute` in the outside check's `history.py` | Under rules 5, an answer that follows a mistimed request need not be mistimed. It is judged by the rules of offers instead. | The rule has changed. `from_rules_5_on_an_answer_does_not_wait_behind_a_mistimed_payment` pins both versions. |
+| `seeds_that_forget` | Under rules 5 it also gives ids to settings. | They may now have one. |
+| The outside check's `init` | The previous release gets `--no-total` too. | That release is now 0.4.0, which demands it. |

@@ -52,7 +52,8 @@ pub(super) async fn name_obstacles(session: &Session, date: BusinessDate) -> Res
             ));
         } else if !is_net && day.settled.0 != 0 {
             note(format_args!(
-                "note: member {member} has a settlement in {currency}, so choose a model with `kestrel day model`"
+                "note: member {member} has a settlement in {currency}, which has no model. Follow \"A currency with \
+                 no model\" in docs/clearing.md: choosing net alone leaves the settled credits to be withdrawn"
             ));
         }
         if let Some(cap) = cap.filter(|cap| is_net && held > *cap) {
