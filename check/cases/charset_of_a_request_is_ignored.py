@@ -1,29 +1,50 @@
-# Verdict: fails (connector)
+# Verdict: holds (connector)
 """A hub posts a pacs.008 in ISO-8859-2 with no XML declaration, and states that charset in its Content-Type.
 
 Promised (docs/files-parties.md): the payee's bank "learns whom to credit and whom to screen". By RFC 7303 the header's
 charset is the encoding of such a body.
 What happens: the connector reads it as Windows-1252 and pays, and the payee gets a garbled name, with no warning.
-A refusal would pass. With --control the XML declaration states the encoding.
+With --control the XML declaration states the encoding.
 """
 
-import urllib.error
+import json
 import urllib.request
 
-from files_kit import CONTROL, verdict
-from hub_kit import credit_transfer, two_banks
+from files_kit import CONTROL, program_of, verdict
+from hub_kit import Hub, between_customers, credit_transfer, two_banks
 
 NAME = "Młyn Przykładowy Łódź"
 office, payer, payee = two_banks()
-declaration, _, document = credit_transfer("1").replace("Example Mill", NAME).partition("\n")
-message = declaration.replace("UTF-8", "ISO-8859-2") * CONTROL + document
-headers = {"Authorization": f"Bearer {payer.token}", "Content-Type": "application/xml; charset=ISO-8859-2"}
-try:
-    urllib.request.urlopen(
-        urllib.request.Request(f"{payer.url}/v1/messages?settle=true", message.encode("iso-8859-2"), headers)
-    )
-except urllib.error.HTTPError as error:
-    assert error.status in (400, 415) and not CONTROL, error.read()
-    verdict()
-name = payee.last("incoming.settled")["creditor"]["name"]
-verdict(name != NAME and f"{NAME!r} is paid as {name!r}")
+
+
+def send(hub: Hub, text: str) -> list[dict]:
+    headers = {"Authorization": f"Bearer {hub.token}", "Content-Type": 'text/plain; Charset="ISO-8859-2"'}
+    query = "settle&format=json" if text.startswith("<") else ""
+    request = urllib.request.Request(f"{hub.url}/v1/messages?{query}", text.encode("iso-8859-2"), headers)
+    with urllib.request.urlopen(request) as answer:
+        return json.load(answer)
+
+
+def in_iso(name: str) -> str:
+    declaration, _, document = credit_transfer(name).replace("Example Mill", NAME).partition("\n")
+    return declaration.replace("UTF-8", "ISO-8859-2") * CONTROL + document
+
+
+def in_json(*ids: str) -> str:
+    return json.dumps([between_customers("transfer", it, text=NAME) for it in ids], ensure_ascii=False)
+
+
+for message in [in_iso("1"), in_json("Ł-2")][: 2 - CONTROL]:
+    assert send(payer, message) == send(payer, message)
+    event = payee.last("incoming.settled")
+    if NAME != (told := event.get("text", event["creditor"]["name"])):
+        verdict(f"{NAME!r} is paid as {told!r}")
+
+# Release 0.4.0 read those bytes otherwise, and so made other details and ids. Its payments get their first outcomes.
+earlier, before = Hub(office, 1, program_of("0.4.0")), office.gained(201)
+messages = in_iso("3"), in_iso("Ł"), in_json("T-4", "Ł-5")
+first = [send(earlier, it) for it in messages]
+verdict(
+    [send(payer, it) for it in messages] != first and "a repeat of what 0.4.0 paid has another outcome",
+    office.gained(201) != before + 4000 and "what 0.4.0 paid was paid again",
+)

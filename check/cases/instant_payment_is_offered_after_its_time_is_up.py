@@ -1,4 +1,4 @@
-# Verdict: fails (connector)
+# Verdict: holds (connector)
 """A hub sends an instant pacs.008 and a JSON offer, each of twenty seconds, while the ledger is down for longer.
 
 Promised (docs/connector.md): a lifetime counts "from `instructed`", and "An instant payment whose time is up is refused

@@ -1,4 +1,4 @@
-# Verdict: fails (connector)
+# Verdict: holds (connector)
 """At 00:15 in Frankfurt, which is 23:15 in UTC, a bank sends an instant payment that its customer has just made.
 
 Its `IntrBkSttlmDt` is that day's date in Frankfurt, as are its `CreDtTm` and `AccptncDtTm`, which state their offset.

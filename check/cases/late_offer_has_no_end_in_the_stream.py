@@ -1,4 +1,4 @@
-# Verdict: fails (connector)
+# Verdict: holds (connector)
 """A hub comes back from a crash, and sends an instant payment that was instructed 25 s ago. As the manual says, it
 books, and frees its customer's money, from the stream.
 

@@ -5,20 +5,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use http_body_util::BodyExt;
 use hyper::{
-    Request, StatusCode, Uri,
+    Request, StatusCode,
     body::{Body, Incoming},
-    header::{HeaderName, HeaderValue},
+    header::{CONTENT_TYPE, HeaderName, HeaderValue},
 };
 use jiff::Timestamp;
 use kestrel_client::{Error, Obstacle};
 use kestrel_files::{
-    Directory, FileError, Input, PaymentFile, SendError, Sent, Status, Terms, write,
+    Directory, FileError, INSTRUCTIONS_MAX, Input, PaymentFile, SendError, Sent, Status, Terms,
+    Unreadable, in_charset, write,
 };
 use kestrel_types::{OFFER_LIFETIME_MS_MAX, TimelineId};
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
@@ -35,7 +36,6 @@ const BODY_BYTES_MAX: usize = 16 << 20;
 pub(crate) const ROOM_BYTES: u32 = 64 << 20;
 /// A longer message takes over a millisecond to read.
 const SMALL_BYTES_MAX: usize = 32 << 10;
-const INSTRUCTIONS_MAX: usize = 10_000;
 /// How long a body may take to arrive.
 const ARRIVAL_MAX: Duration = Duration::from_secs(30);
 
@@ -48,11 +48,18 @@ struct Options {
     has_any: bool,
     format: Option<Format>,
     after_recovery: Option<TimelineId>,
+    /// That of the request's `Content-Type`.
+    charset: Option<String>,
 }
 
 impl Options {
-    fn of(uri: &Uri) -> Result<Self, Problem> {
-        let mut query = Query::of(uri);
+    fn of(request: &Request<Incoming>) -> Result<Self, Problem> {
+        let kind = request.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
+        let mut parameters =
+            kind.unwrap_or_default().split(';').filter_map(|it| it.split_once('='));
+        let charset = parameters.find(|(name, _)| name.trim().eq_ignore_ascii_case("charset"));
+        let charset = charset.map(|(_, it)| it.trim().trim_matches('"').to_owned());
+        let mut query = Query::of(request.uri());
         let after_recovery = query.take("after-recovery")?;
         let (format, has_any) = (query.take("format")?, !query.is_empty());
         let (lifetime_ms, settles) =
@@ -73,7 +80,15 @@ impl Options {
         };
         let (is_late, is_early) =
             (query.flag("late")? == Some(true), query.flag("early")? == Some(true));
-        query.finish().map(|()| Self { terms, is_late, is_early, has_any, format, after_recovery })
+        query.finish().map(|()| Self {
+            terms,
+            is_late,
+            is_early,
+            has_any,
+            format,
+            after_recovery,
+            charset,
+        })
     }
 }
 
@@ -82,7 +97,7 @@ impl Connector {
         self: &Arc<Self>,
         request: &mut Request<Incoming>,
     ) -> Result<Reply, Problem> {
-        let options = Options::of(request.uri())?;
+        let options = Options::of(request)?;
         let arrival = timeout(ARRIVAL_MAX, receive(request.body_mut(), &self.room)).await;
         let late =
             |_| Problem(StatusCode::REQUEST_TIMEOUT, "the body did not arrive within 30 s".into());
@@ -103,12 +118,12 @@ impl Connector {
     }
 
     async fn carry_out(&self, body: &[u8], options: Options) -> Result<Reply, Problem> {
-        let mut input = self.read(body, &options.terms).await?;
-        let files = match &mut input {
-            Input::Message(file) | Input::Instruction(file) => std::slice::from_mut(file),
-            Input::Instructions(files) => files,
-        };
-        files.iter_mut().for_each(|it| it.after_recovery = options.after_recovery);
+        let mut input = self.read_as_stated(body, &options).await?;
+        input
+            .files()
+            .into_iter()
+            .flatten()
+            .for_each(|it| it.after_recovery = options.after_recovery);
         match input {
             Input::Message(mut file) => {
                 file.is_late = options.is_late;
@@ -145,7 +160,10 @@ impl Connector {
     }
 
     /// Each instruction stands alone, so one that does not fit the ledger stops no other.
-    async fn carry_out_all(&self, files: &[PaymentFile]) -> Result<Reply, Problem> {
+    async fn carry_out_all(
+        &self,
+        files: &[Result<PaymentFile, Unreadable>],
+    ) -> Result<Reply, Problem> {
         if files.len() > INSTRUCTIONS_MAX {
             return Err(Problem(
                 StatusCode::PAYLOAD_TOO_LARGE,
@@ -153,9 +171,17 @@ impl Connector {
             ));
         }
         let (mut lines, mut statuses, mut is_any_unfit) = (Vec::new(), Vec::new(), false);
-        for (file, sent) in
-            files.iter().zip(join_all(files.iter().map(|it| self.express.send(it))).await)
-        {
+        let mut sent =
+            join_all(files.iter().flatten().map(|it| self.express.send(it))).await.into_iter();
+        for file in files {
+            let (file, sent) = match file {
+                Ok(file) => (file, sent.next().expect("each was sent")),
+                Err(Unreadable { id, why }) => {
+                    lines.push(write::json_invalid(*id, why));
+                    is_any_unfit = true;
+                    continue;
+                }
+            };
             let id = file.items[0].id;
             let payer = sent.as_ref().ok().and_then(|it| *it.payers.first()?);
             let status = match sent.map_err(without_line) {
@@ -163,7 +189,7 @@ impl Connector {
                 Err(SendError::Client(error)) => Status::Unknown(error),
                 Err(SendError::Forgotten(_)) => Status::Unknown(Error::TooOld),
                 Err(SendError::File(why)) => {
-                    lines.push(json!({ "id": id.to_string(), "status": "invalid", "explanation": why.to_string() }));
+                    lines.push(write::json_invalid(Some(id), &why.to_string()));
                     is_any_unfit = true;
                     continue;
                 }
@@ -179,11 +205,35 @@ impl Connector {
         Ok(reply)
     }
 
+    /// Reads a body in the charset that its request states. What an earlier release has read otherwise, and sent, stays
+    /// as it was, or its repeat could be paid again.
+    async fn read_as_stated(&self, body: &[u8], options: &Options) -> Result<Input, Problem> {
+        let text = options.charset.as_ref().map(|it| in_charset(body, it)).transpose();
+        let Some(text) = text.map_err(Problem::invalid)?.flatten() else {
+            return self.read(body, &options.terms).await;
+        };
+        let mut input = self.read(text.as_bytes(), &options.terms).await?;
+        let mut misread = match self.read(body, &options.terms).await {
+            Err(Problem(StatusCode::BAD_REQUEST, _)) => return Ok(input),
+            misread => misread?,
+        };
+        let pairs = misread.files().into_iter().zip(input.files()).filter_map(|(a, b)| a.zip(b));
+        let keep_if_sent = async |(old, new): (&mut PaymentFile, &mut PaymentFile)| {
+            if self.express.was_sent_as(old, new).await? {
+                std::mem::swap(old, new);
+            }
+            Ok::<_, Error>(())
+        };
+        Box::pin(try_join_all(pairs.map(&keep_if_sent))).await.map_err(Problem::unavailable)?;
+        Ok(input)
+    }
+
     /// A message that names a bank which has only just been given its BIC is read again.
     async fn read(&self, body: &[u8], terms: &Terms) -> Result<Input, Problem> {
         let directory = self.banks.directory().await.map_err(Problem::unavailable)?;
-        let read = Input::read(body, &directory, terms);
-        if read.is_err() && Directory::is_needed_by(body) {
+        let mut read = Input::read(body, &directory, terms);
+        let is_whole = read.as_mut().is_ok_and(|it| it.files().iter().all(Option::is_some));
+        if !is_whole && Directory::is_needed_by(body) {
             let renewal = Box::pin(self.banks.renew(banks::AGE_MAX_IN_DOUBT));
             let newer = renewal.await.map_err(Problem::unavailable)?;
             if !Arc::ptr_eq(&newer, &directory) {

@@ -87,6 +87,8 @@ pub(crate) struct Origin {
     pub(crate) is_payer_pooled: bool,
     /// Likewise for its payee.
     pub(crate) is_payee_pooled: bool,
+    /// Whether it rejects with a proprietary reason, which releases before 0.5.0 sent as none.
+    pub(crate) has_own_reason: bool,
 }
 
 impl Origin {
@@ -101,6 +103,8 @@ impl Origin {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Due {
     pub(crate) time: Timestamp,
+    /// If it is a date of settlement, that date. It has also come once the ledger has closed the day before.
+    pub(crate) day: Option<jiff::civil::Date>,
     pub(crate) line: u64,
     /// The element and its text.
     pub(crate) written: String,
@@ -109,7 +113,7 @@ pub struct Due {
 impl Due {
     /// Fails unless it has come by `now`.
     pub fn check(&self, now: Timestamp) -> Result<(), FileError> {
-        let Self { time, line, written } = self;
+        let Self { time, line, written, .. } = self;
         if *time <= now {
             return Ok(());
         }
@@ -221,7 +225,9 @@ impl PaymentFile {
 
     /// The time that it states, which no attempt at it precedes.
     pub(crate) fn instructed(&self) -> Option<Timestamp> {
-        self.created?.checked_add(if self.is_json() { JSON_MARGIN } else { SignedDuration::ZERO }).ok()
+        self.created?
+            .checked_add(if self.is_json() { JSON_MARGIN } else { SignedDuration::ZERO })
+            .ok()
     }
 
     /// Whether it could pay twice, and so has its name claimed. An offer can end only once.

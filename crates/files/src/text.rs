@@ -8,15 +8,11 @@ use crate::FileError;
 
 /// Text that has no byte order mark and is not UTF-8 is in the encoding that it declares, or else in Windows-1252.
 pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, FileError> {
-    let declared = || {
-        let declaration = bytes.strip_prefix(b"<?xml")?.split(|byte| *byte == b'>').next()?;
-        declaration.split(|byte| b"\"'".contains(byte)).find_map(Encoding::for_label)
-    };
     let (text, encoding, is_malformed) = match bytes {
         [1..=255, 0, ..] => UTF_16LE,
         [0, 1..=255, ..] => UTF_16BE,
         _ if str::from_utf8(bytes).is_ok() => UTF_8,
-        _ => declared().filter(|it| it.output_encoding() != UTF_8).unwrap_or(WINDOWS_1252),
+        _ => declared(bytes).unwrap_or(WINDOWS_1252),
     }
     .decode(bytes);
     if is_malformed || text.contains('\0') {
@@ -29,6 +25,26 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, FileError> {
         check_unmixed(bytes)?;
     }
     Ok(text)
+}
+
+fn declared(bytes: &[u8]) -> Option<&'static Encoding> {
+    let declaration = bytes.strip_prefix(b"<?xml")?.split(|byte| *byte == b'>').next()?;
+    let declared = declaration.split(|byte| b"\"'".contains(byte)).find_map(Encoding::for_label);
+    declared.filter(|it| it.output_encoding() != UTF_8)
+}
+
+/// The text of a body whose sender states this `charset`, if the body itself does not show its encoding and would
+/// else be read in another.
+pub fn in_charset(bytes: &[u8], charset: &str) -> Result<Option<String>, FileError> {
+    let is_shown = str::from_utf8(bytes).is_ok() || bytes.contains(&0) || declared(bytes).is_some();
+    let stated = Encoding::for_label(charset.as_bytes());
+    let stated =
+        stated.filter(|it| !is_shown && *it != WINDOWS_1252 && it.output_encoding() != UTF_8);
+    let Some(encoding) = stated else { return Ok(None) };
+    match encoding.decode(bytes) {
+        (text, _, false) => Ok(Some(text.into())),
+        _ => Err(FileError::Whole(format!("the body is not text in {}", encoding.name()))),
+    }
 }
 
 /// Refuses a file of which a part is UTF-8. Windows-1252 would garble that part, and so change its rows' ids.

@@ -49,7 +49,7 @@ fn posted(bytes: &[u8]) -> bool {
     let terms = if bytes.len().is_multiple_of(2) { terms } else { Terms { payer: None, ..terms } };
     check(|| match Input::read(bytes, &DIRECTORY, &terms).ok()? {
         Input::Message(file) | Input::Instruction(file) => Some(vec![file]),
-        Input::Instructions(files) => Some(files),
+        Input::Instructions(files) => Some(files.into_iter().flatten().collect()),
     })
 }
 

@@ -1,6 +1,6 @@
 # A message's date of settlement is taken to be a day in UTC
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ Independent tests with a bank's hub and against outside specifications found two
 
 ## Fix
 
-None yet. A message should get the later of the block's date and the day after the last close. An instant payment should not be held for its date, and other dates should be read in the offset of `CreDtTm`.
+A message, and the new `ValDt` of a statement's entry, have the later of the block's date and the day after the last close. An instant payment is not held for its date. Another `IntrBkSttlmDt` has come once it has begun in UTC or in the offset of `CreDtTm`, or once the ledger has closed the day before.
 
 ## Test
 
-[`payment_after_the_close_has_the_closed_days_date`](../../../check/cases/payment_after_the_close_has_the_closed_days_date.py) and [`instant_payments_are_refused_after_local_midnight`](../../../check/cases/instant_payments_are_refused_after_local_midnight.py) are expected to fail.
+[`payment_after_the_close_has_the_closed_days_date`](../../../check/cases/payment_after_the_close_has_the_closed_days_date.py) and [`instant_payments_are_refused_after_local_midnight`](../../../check/cases/instant_payments_are_refused_after_local_midnight.py).
+
+## Cost
+
+A reader of the stream reads the business day once, and once more for each earlier day that it goes back to.

@@ -1,6 +1,6 @@
 # An instant payment can settle after its time is up
 
-**Status:** open.
+**Status:** partly fixed.
 
 ## How it showed
 
@@ -16,8 +16,12 @@ Independent tests of the connector and against outside specifications found two 
 
 ## Fix
 
-None yet. An attempt should end at the payment's deadline, and then send the claim of a late offer. What is already on the wire needs a deadline in the ledger. The time-out should be a setting that counts from `AccptncDtTm`.
+The time that is left is now worked out again just before the offer is sent, after its claims and after any wait for a replica. An offer that is late by then is refused with AB05.
+
+## What is left
+
+A request that is already on its way keeps its lifetime, so a replica that pauses or fails just then makes it last longer. That needs a deadline in the ledger. The time-out should also be a setting that counts from `AccptncDtTm`.
 
 ## Test
 
-[`instant_payment_is_offered_after_its_time_is_up`](../../../check/cases/instant_payment_is_offered_after_its_time_is_up.py) and [`sepa_instant_payment_settles_after_its_time_out`](../../../check/cases/sepa_instant_payment_settles_after_its_time_out.py) are expected to fail.
+[`instant_payment_is_offered_after_its_time_is_up`](../../../check/cases/instant_payment_is_offered_after_its_time_is_up.py) holds. [`instant_payment_that_a_paused_replica_holds_is_offered_late`](../../../check/cases/instant_payment_that_a_paused_replica_holds_is_offered_late.py) and [`sepa_instant_payment_settles_after_its_time_out`](../../../check/cases/sepa_instant_payment_settles_after_its_time_out.py) are expected to fail.

@@ -1,6 +1,6 @@
 # An offer that is refused as late has no end in the stream
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ An independent test that connected a bank's hub found it. After an outage of ove
 
 ## Fix
 
-None yet. It should test for `claim::is_of_late_offer`, as `standing` does, and write `outgoing.refused`.
+The stream has `outgoing.refused` for that claim. The ledger has nothing else of the offer, so the event has no amount or accounts, and names it only by the id that the answer gave.
 
 ## Test
 
-[`late_offer_has_no_end_in_the_stream`](../../../check/cases/late_offer_has_no_end_in_the_stream.py) is expected to fail.
+[`late_offer_has_no_end_in_the_stream`](../../../check/cases/late_offer_has_no_end_in_the_stream.py).
+
+## Cost
+
+None.

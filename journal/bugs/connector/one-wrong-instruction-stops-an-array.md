@@ -1,6 +1,6 @@
 # One wrong instruction stops a whole array
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ An independent test that connected a bank's hub found it. One mistyped IBAN made
 
 ## Fix
 
-None yet. Each should have its own result, and be answered `invalid`, as for a fault that is found later.
+Each has its own result, and is answered `invalid`. A field that is `null` or empty now counts as absent, as many programs write it. JSON that can be read as it stands is read as before, so no released id or details can change.
 
 ## Test
 
-[`one_wrong_iban_stops_a_whole_array`](../../../check/cases/one_wrong_iban_stops_a_whole_array.py) is expected to fail.
+[`one_wrong_iban_stops_a_whole_array`](../../../check/cases/one_wrong_iban_stops_a_whole_array.py).
+
+## Cost
+
+JSON with such a field or fault is parsed twice.

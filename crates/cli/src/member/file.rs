@@ -16,7 +16,9 @@ use kestrel_files::{
     Action, Directory, FileError, Item, PaymentFile, Sent, Status, Terms,
     write::{self, AccountDay},
 };
-use kestrel_types::{AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX, TimelineId};
+use kestrel_types::{
+    AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX, TimelineId,
+};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 

@@ -62,7 +62,8 @@ async fn write_one(
     let find = async {
         let found = session.client.find_payments(&search, Freshness::Linearizable).await?;
         let mut inbox = Inbox::new(session.client.clone(), Default::default());
-        let payments = inbox.incoming(&found.entries, &found.events).await;
+        let page = FeedPage { entries: found.entries, events: found.events, ..Default::default() };
+        let payments = inbox.incoming(&page).await;
         payments.map(|it| (it, found.truncated_before))
     };
     let (mut found, truncated_before) = session.wait("the payment", find).await?;
@@ -105,8 +106,8 @@ async fn write_feed(
     }
     let mut inbox = Inbox::new(client.clone(), Default::default());
     while follows || feed.cursor() < now {
-        let FeedPage { entries, events, .. } = session.wait("the feed", feed.next_page()).await?;
-        let all = session.wait("the payments", inbox.incoming(&entries, &events)).await?;
+        let page = session.wait("the feed", feed.next_page()).await?;
+        let all = session.wait("the payments", inbox.incoming(&page)).await?;
         for payment in &all {
             let mut message = Vec::new();
             match payment.write(&mut message, directory) {

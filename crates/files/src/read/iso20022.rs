@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, cell::OnceCell};
 
-use jiff::{SignedDuration, Timestamp, civil::Date, tz::Offset};
+use jiff::{SignedDuration, Timestamp, civil::Date, fmt::temporal::Pieces, tz::Offset};
 use kestrel_client::Subject;
 use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
 use roxmltree::Document;
@@ -61,7 +61,7 @@ const UNSUPPORTED: [(&str, Option<&str>, &str); 7] = [
 pub(super) const INSTANT_LIFETIME_MS: u32 = 20_000;
 
 /// "Reason not specified by the agent."
-pub(super) const NO_REASON: &str = "MS03";
+pub(crate) const NO_REASON: &str = "MS03";
 
 /// The message may stand anywhere in the document, as in an envelope beside a business application header.
 pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<PaymentFile> {
@@ -115,6 +115,9 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         ids: IdMaker::default(),
         due: None,
         first_due: None,
+        offset: header
+            .text_at(&["CreDtTm"])?
+            .and_then(|it| Pieces::parse(&*it).ok()?.to_numeric_offset()),
         shared_dates: dates(header).collect(),
         shared: if is_assigned {
             Shared::of_assignment(&message_id)
@@ -154,7 +157,8 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         new_name,
         due,
         created,
-        is_late: false, after_recovery: None,
+        is_late: false,
+        after_recovery: None,
         items,
         lacks_total: false,
         earliest: created.into_iter().chain(first_due).min(),
@@ -227,6 +231,8 @@ struct Reader<'a> {
     ids: IdMaker,
     due: Option<Due>,
     first_due: Option<Timestamp>,
+    /// The offset of the message's own time, if it states one. Its sender's days begin by that.
+    offset: Option<Offset>,
     /// The dates of the present group, and then those of the message.
     shared_dates: Vec<Element<'a>>,
     /// What the present group and the message add to each transaction's details.
@@ -283,7 +289,9 @@ impl<'a> Reader<'a> {
             transfer(from.account, to.account, amount, Some(reference).filter(|it| !it.is_empty()))
                 .map_err(|why| FileError::at(line, why))?;
 
-        let date = self.date(transaction)?;
+        let details = self.shared.with(transaction)?;
+        // An instant payment is made at every hour, whichever business day its scheme books it on.
+        let date = self.date(transaction, details.is_instant() && lifetime_ms.is_some())?;
         let mut written = [&from.written, &to.written, reference, &date].join("\0");
         written.extend(
             remittance.into_iter().flat_map(Element::leaves).map(|it| format!("\0{}", it.text())),
@@ -299,8 +307,8 @@ impl<'a> Reader<'a> {
             is_reference_structured: structured.is_some(),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
+            has_own_reason: false,
         };
-        let details = self.shared.with(transaction)?;
         let is_instant = details.is_instant() && !self.terms.is_lifetime_chosen;
         let lifetime_ms = lifetime_ms.map(|it| if is_instant { INSTANT_LIFETIME_MS } else { it });
         let deadline =
@@ -319,21 +327,21 @@ impl<'a> Reader<'a> {
     fn answers(&self, message: Element<'_>) -> Result<Vec<Item>> {
         let mut items = Vec::new();
         for (transaction, group, verdict) in statuses::read(message)? {
-            let rejection = match verdict {
-                Verdict::Accepted => None,
+            let parents = || [transaction].into_iter().chain(group);
+            let (stated, own) = match verdict {
+                Verdict::Accepted => (None, None),
                 Verdict::Rejected => {
-                    Some(reason([transaction].into_iter().chain(group), "StsRsnInf")?)
+                    (Some(reason(parents(), "StsRsnInf")?), own_reason(parents(), "StsRsnInf"))
                 }
                 Verdict::Pending => continue,
             };
+            let own = own.filter(|_| stated == NO_REASON.parse().ok());
             let (names, id, original) = original(transaction)?;
             let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
-            items.push(Item::new(
-                transaction.line(),
-                id,
-                names,
-                Action::Answer { payer, rejection, original },
-            ));
+            let action = Action::Answer { payer, rejection: own.or(stated), original };
+            let mut item = Item::new(transaction.line(), id, names, action);
+            item.origin.has_own_reason = own.is_some();
+            items.push(item);
         }
         Ok(items)
     }
@@ -357,7 +365,7 @@ impl<'a> Reader<'a> {
         };
         let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
         let reason = reason([transaction].into_iter().chain(group), "RtrRsnInf")?;
-        let written = format!("{payment_id}\0{}", self.date(transaction)?);
+        let written = format!("{payment_id}\0{}", self.date(transaction, false)?);
         let aliases = Aliases::of(Subject::Return(payment_id), own.as_deref(), id);
         Ok(Item {
             line: transaction.line(),
@@ -377,7 +385,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Notes each date that a transaction, its group or its message asks for. Returns the day of the nearest, if any.
-    fn date(&mut self, transaction: Element<'_>) -> Result<String> {
+    fn date(&mut self, transaction: Element<'_>, is_due_at_once: bool) -> Result<String> {
         let mut nearest = None;
         for requested in dates(transaction).chain(self.shared_dates.clone()) {
             // Later versions wrap the date in `Dt` or `DtTm`.
@@ -386,9 +394,12 @@ impl<'a> Reader<'a> {
             let (date, time) = value.parse(due_time)?;
             nearest.get_or_insert(date);
             self.first_due = Some(self.first_due.map_or(time, |first| first.min(time)));
-            if self.due.as_ref().is_none_or(|due| due.time < time) {
+            let day = (requested.name() == "IntrBkSttlmDt").then_some(date);
+            let local = self.offset.zip(day).and_then(|(it, day)| it.to_timestamp(day.into()).ok());
+            let time = local.map_or(time, |local| local.min(time));
+            if !is_due_at_once && self.due.as_ref().is_none_or(|due| due.time < time) {
                 let written = format!("{} is {}", requested.name(), value.text());
-                self.due = Some(Due { time, line: requested.line(), written });
+                self.due = Some(Due { time, day, line: requested.line(), written });
             }
         }
         Ok(nearest.map(|date| date.to_string()).unwrap_or_default())
@@ -494,4 +505,10 @@ fn reason<'a>(parents: impl Iterator<Item = Element<'a>>, information: &str) -> 
         || Ok(NO_REASON.parse().expect("it is a reason")),
         |code| code.parse(str::parse),
     )
+}
+
+/// The first proprietary reason that any of `parents` gives, if it has the form of a code.
+fn own_reason<'a>(parents: impl Iterator<Item = Element<'a>>, information: &str) -> Option<Reason> {
+    let mut stated = parents.flat_map(|parent| parent.all(information));
+    stated.find_map(|it| it.text_at(&["Rsn", "Prtry"]).ok()??.parse().ok())
 }

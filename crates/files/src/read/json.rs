@@ -7,10 +7,11 @@ use kestrel_client::Subject;
 use kestrel_types::{
     Amount, Currency, MemberId, NoticeKind, OFFER_LIFETIME_MS_MAX, PaymentId, Reason, ReturnOf,
 };
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 
 use super::{
+    absent::Present,
     iso20022::{INSTANT_LIFETIME_MS, NO_REASON},
     transfer,
 };
@@ -22,6 +23,8 @@ use crate::{
     write::{identifier, uetr, unhyphenated},
 };
 
+/// The most instructions in an array.
+pub const INSTRUCTIONS_MAX: usize = 10_000;
 /// The most characters in a name, and in a line of remittance text.
 const TEXT_CHARS_MAX: usize = 140;
 
@@ -105,23 +108,57 @@ struct Enquiry {
     payer: Option<Value>,
 }
 
+/// An instruction of an array that cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unreadable {
+    /// Its id, if that is a payment's and can be read.
+    pub id: Option<PaymentId>,
+    /// What is wrong with it.
+    pub why: String,
+}
+
+/// Most JSON has no absent values, and is read faster as it stands.
 pub(super) fn read_one(
     text: &str,
     directory: &Directory,
 ) -> std::result::Result<PaymentFile, FileError> {
-    let instruction: Instruction = serde_json::from_str(text).map_err(malformed)?;
-    instruction.read(directory).map_err(FileError::Whole)
+    if let Ok(Ok(file)) = serde_json::from_str(text).map(|it: Instruction| it.read(directory)) {
+        return Ok(file);
+    }
+    read_present(serde_json::from_str(text).map_err(malformed)?, directory)
+        .map_err(|it| FileError::Whole(it.why))
 }
 
 pub(super) fn read_all(
     text: &str,
     directory: &Directory,
-) -> std::result::Result<Vec<PaymentFile>, FileError> {
-    let all: Vec<Instruction> = serde_json::from_str(text).map_err(malformed)?;
-    let read = |(it, nth): (Instruction, u64)| {
-        it.read(directory).map_err(|why| FileError::Whole(format!("instruction {nth}: {why}")))
-    };
-    all.into_iter().zip(1..).map(read).collect()
+) -> std::result::Result<Vec<std::result::Result<PaymentFile, Unreadable>>, FileError> {
+    let read = |it: Instruction| it.read(directory).ok().map(Ok);
+    let plain = serde_json::from_str::<Vec<Instruction>>(text).ok();
+    if let Some(files) = plain.and_then(|it| it.into_iter().map(read).collect()) {
+        return Ok(files);
+    }
+    if serde_json::from_str::<Vec<IgnoredAny>>(text).map_err(malformed)?.len() > INSTRUCTIONS_MAX {
+        return Err(FileError::Whole(format!(
+            "an array holds at most {INSTRUCTIONS_MAX} instructions"
+        )));
+    }
+    let all: Vec<Present> = serde_json::from_str(text).map_err(malformed)?;
+    Ok(all.into_iter().map(|it| read_present(it, directory)).collect())
+}
+
+fn read_present(
+    Present(fields): Present,
+    directory: &Directory,
+) -> std::result::Result<PaymentFile, Unreadable> {
+    // The id of a return or a notice is made with that of its payment.
+    let of_payment = fields.as_ref().ok().filter(|it| it["payment"].is_null());
+    let id = of_payment.and_then(|it| payment_id("id", it["id"].as_str()?).ok());
+    fields
+        .and_then(|it| Instruction::deserialize(it).map_err(|why| why.to_string()))
+        .map_err(|why| format!("the JSON is not an instruction: {why}"))
+        .and_then(|it| it.read(directory))
+        .map_err(|why| Unreadable { id, why })
 }
 
 fn malformed(why: serde_json::Error) -> FileError {
@@ -168,7 +205,8 @@ impl Instruction {
             new_name: None,
             due: None,
             created,
-            is_late: false, after_recovery: None,
+            is_late: false,
+            after_recovery: None,
             lacks_total: false,
             items: vec![item],
             earliest: created,

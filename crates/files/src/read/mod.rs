@@ -1,5 +1,6 @@
 //! From bytes to a checked [`PaymentFile`].
 
+mod absent;
 mod cost;
 mod details;
 mod element;
@@ -17,6 +18,8 @@ use std::collections::HashMap;
 use jiff::{Timestamp, civil::DateTime, tz};
 use kestrel_types::{AccountId, Amount, Currency, TEXT_BYTES_MAX, Transfer};
 
+pub(crate) use self::iso20022::NO_REASON;
+pub use self::json::{INSTRUCTIONS_MAX, Unreadable};
 use crate::{Action, Directory, FileError, Item, PaymentFile, Terms, text::decode};
 
 /// What a program has sent to a connector.
@@ -27,10 +30,18 @@ pub enum Input {
     /// One instruction in JSON.
     Instruction(PaymentFile),
     /// An array of them, which each stand alone.
-    Instructions(Vec<PaymentFile>),
+    Instructions(Vec<Result<PaymentFile, Unreadable>>),
 }
 
 impl Input {
+    /// What could be read, with `None` for each instruction that could not.
+    pub fn files(&mut self) -> Vec<Option<&mut PaymentFile>> {
+        match self {
+            Self::Message(file) | Self::Instruction(file) => vec![Some(file)],
+            Self::Instructions(all) => all.iter_mut().map(|it| it.as_mut().ok()).collect(),
+        }
+    }
+
     /// Reads a message as [`PaymentFile::read`] does, or JSON, to which the `terms` do not apply.
     pub fn read(bytes: &[u8], directory: &Directory, terms: &Terms) -> Result<Self, FileError> {
         let text = decode(bytes)?;

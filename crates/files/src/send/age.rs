@@ -1,11 +1,11 @@
 //! An id counts as new once its first use is past retention, so a file from before then might be paid twice.
 
 use jiff::Timestamp;
-use kestrel_client::{Client, Error};
-use kestrel_types::{Height, ReadToken};
+use kestrel_client::{Client, Error, Freshness};
+use kestrel_types::{BusinessDate, Height, ReadToken};
 
 use super::{SendError, floor::first_retained};
-use crate::{FileError, PaymentFile};
+use crate::{Due, FileError, PaymentFile};
 
 /// Refuses a file whose dates the ledger has not reached, or whose earlier runs it may not retain. Returns the `since`
 /// that each payment must name, so that a floor which rises during the run cannot have it paid again.
@@ -16,6 +16,7 @@ pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<ReadTok
         return Err(in_future(created));
     }
     if let Some(due) = &file.due
+        && !is_open_day(client, due).await?
         && !wait_for_date(client, due.time).await?
     {
         due.check(time_of(client, None).await?)?;
@@ -27,6 +28,13 @@ pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<ReadTok
         },
         false => since(client, file).await,
     }
+}
+
+/// Whether a date of settlement that has not begun in UTC is the ledger's business day all the same.
+async fn is_open_day(client: &Client, due: &Due) -> Result<bool, Error> {
+    let Some(day) = due.day.filter(|_| due.time > Timestamp::now()) else { return Ok(false) };
+    let open = client.day_statement(client.identity().member, None, Freshness::Session).await?.day;
+    Ok(open.previous_date.is_some_and(|it| BusinessDate(it.0 + 1).to_string() >= day.to_string()))
 }
 
 pub(super) fn in_future(created: Timestamp) -> SendError {

@@ -4,10 +4,10 @@
 
 use jiff::Timestamp;
 use kestrel_client::Error;
-use kestrel_types::{Details, RulesVersion};
+use kestrel_types::{Details, Operation, RulesVersion};
 
-use super::{Run, SendError, Status, claim};
-use crate::FileError;
+use super::{Run, SendError, Status, claim, enquire::Lookup};
+use crate::{FileError, Item};
 
 /// Why some payees lack the details that the file has for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,8 +51,7 @@ impl Run<'_> {
         let mut unfit = Vec::new();
         for (at, (item, operation)) in items.iter().zip(&mut self.operations).enumerate() {
             if let Some(deadline) = item.deadline {
-                let left_ms = deadline.duration_since(now).as_millis().clamp(1, u32::MAX.into());
-                *operation = item.payment(left_ms as u32).expect("only an offer has a deadline");
+                *operation = item.offer_until(deadline, now);
                 let is_late = deadline <= now;
                 self.late.extend((is_late && self.common.ends_late_offers).then_some(at));
                 unfit.extend((is_late && !self.common.ends_late_offers).then(|| (at, format!(
@@ -83,6 +82,25 @@ impl Run<'_> {
         Ok(takes_details || items.iter().all(|it| it.details.is_empty()))
     }
 
+    /// Works out again how long each instant payment has left, just before it is sent. The ledger counts that from the
+    /// offer's block, and a client keeps what it is given until a replica takes it, so this first waits for one.
+    pub(super) async fn retime(&mut self) -> Result<(), Error> {
+        if self.file.items.iter().all(|it| it.deadline.is_none()) {
+            return Ok(());
+        } else if self.client.stats().replica.is_none() {
+            Lookup::new(self.client, self.common).catch_up().await?;
+        }
+        let now = Timestamp::now();
+        self.late.clear();
+        for (at, (item, operation)) in self.file.items.iter().zip(&mut self.operations).enumerate()
+        {
+            let Some(deadline) = item.deadline else { continue };
+            *operation = item.offer_until(deadline, now).with_details(operation.details().cloned());
+            self.late.extend((deadline <= now).then_some(at));
+        }
+        Ok(())
+    }
+
     /// Whether the first recorded row that has details was recorded without them. Later runs can only have added them.
     pub(super) async fn lacks_details(&self, statuses: &[Status]) -> Result<bool, Error> {
         let rows =
@@ -92,5 +110,12 @@ impl Run<'_> {
         Ok(self.find(id).await?.is_some_and(|it| {
             it.operation.details().is_none() && !claim::is_of_late_offer(&it.operation)
         }))
+    }
+}
+
+impl Item {
+    fn offer_until(&self, deadline: Timestamp, now: Timestamp) -> Operation {
+        let left_ms = deadline.duration_since(now).as_millis().clamp(1, u32::MAX.into());
+        self.payment(left_ms as u32).expect("only an offer has a deadline")
     }
 }

@@ -93,6 +93,15 @@ impl Express {
         Box::pin(send_with(&self.client, &self.common, file, &|_, _| {})).await
     }
 
+    /// Whether an earlier release, which ignored a stated charset, has sent any of a message as it `misread` that.
+    pub async fn was_sent_as(
+        &self,
+        misread: &PaymentFile,
+        meant: &PaymentFile,
+    ) -> Result<bool, Error> {
+        super::misread::is_recorded(&self.client, &self.common, [misread, meant]).await
+    }
+
     /// `None` if the message's name is taken or an earlier release may have paid it, and no row has been sent.
     async fn send_by(&self, facts: Facts, file: &PaymentFile) -> Result<Option<Sent>, SendError> {
         let (client, common, start) = (&self.client, &self.common, self.client.token());

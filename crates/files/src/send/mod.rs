@@ -11,6 +11,7 @@ mod enquire;
 mod express;
 mod floor;
 mod history;
+mod misread;
 mod old;
 mod operation;
 mod recorded;
@@ -247,6 +248,7 @@ impl Run<'_> {
     async fn pay(&mut self, bindings: &[Binding]) -> Result<Vec<Status>, Error> {
         let (items, progress) = (&self.file.items, self.progress);
         let mut statuses = Box::pin(self.withhold(bindings)).await?;
+        self.retime().await?;
         let rows = Vec::from_iter((0..items.len()).filter(|at| bindings[*at].is_ok()));
         let operations = Vec::from_iter(rows.iter().map(|at| match self.is_late(*at) {
             true => claim::of_late_offer(items[*at].id),
@@ -258,7 +260,16 @@ impl Run<'_> {
         for (&at, answer) in rows.iter().zip(answers) {
             match answer {
                 Ok(decision) if self.is_late(at) => statuses[at] = Status::late(decision.place),
-                Ok(decision) => statuses[at] = Status::of(&items[at].action, decision),
+                Ok(decision) => {
+                    statuses[at] =
+                        match (Status::of(&items[at].action, decision), &self.operations[at]) {
+                            // A repeat of an earlier release's rejection has the reason that was sent then.
+                            (Status::Rejected(place, _), Operation::Reject { reason, .. }) => {
+                                Status::Rejected(place, *reason)
+                            }
+                            (status, _) => status,
+                        }
+                }
                 Err(Error::Conflict) => conflicts.push(at),
                 Err(error) => statuses[at] = Status::Unknown(error),
             }

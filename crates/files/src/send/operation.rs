@@ -8,7 +8,7 @@ use futures_util::{
 };
 use kestrel_client::{Client, Error, Freshness, Received};
 use kestrel_types::{
-    Amount, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId, Transfer,
+    Amount, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId, Reason, Transfer,
 };
 
 use super::{
@@ -21,6 +21,7 @@ use crate::{
     known::{Key, Known},
     labels::Labels,
     lookup::{Kind, Need, Payment},
+    read::NO_REASON,
 };
 
 type OpenOffers = Rc<HashMap<PaymentId, Vec<OpenOffer>>>;
@@ -70,6 +71,10 @@ async fn resolve(
         Action::Pay { .. } => item.payment(u32::MAX).expect("it is a payment"),
         Action::Answer { payer, rejection, ref original } => {
             let payer = payer_of_offer(run, lookups, id, payer, original).await?;
+            let rejection = match item.origin.has_own_reason {
+                true => Box::pin(unexplained(lookups, id, payer)).await?.or(rejection),
+                false => rejection,
+            };
             rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
                 payer,
                 id,
@@ -112,6 +117,19 @@ async fn resolve(
                 .with_id(id)
         }
     })
+}
+
+/// The reason of an offer that was rejected with none. A repeat of that rejection must give the same.
+async fn unexplained(
+    lookups: &Lookups<'_>,
+    id: PaymentId,
+    payer: MemberId,
+) -> Result<Option<Reason>, Error> {
+    match lookups.payments.find(id, Some(payer), Need::End).await.map(|it| it.status) {
+        Ok(Status::Rejected(_, reason)) if reason.to_string() == NO_REASON => Ok(Some(reason)),
+        Ok(_) | Err(Error::NotFound(_) | Error::TooOld) => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 /// The payer of the payment that a notice is about, and the member that the notice goes to.

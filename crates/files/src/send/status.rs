@@ -68,7 +68,9 @@ impl Doubt {
             }
             Self::OtherCustomer => "Its id has also been sent with another party at the same bank.",
             Self::EarlierFile => "Its id was used for an equal payment, perhaps of another file.",
-            Self::Recovered(_) => "It is unpaid, but a recovery of the ledger may have lost its first outcome.",
+            Self::Recovered(_) => {
+                "It is unpaid, but a recovery of the ledger may have lost its first outcome."
+            }
         }
     }
 
@@ -174,7 +176,8 @@ impl Status {
             }
             Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
             Self::Withheld(doubt @ Doubt::Recovered(timeline), _) => {
-                let advice = "Unless you have replaced it, send it again with the option after-recovery";
+                let advice =
+                    "Unless you have replaced it, send it again with the option after-recovery";
                 ("NARR".into(), format!("{} {advice}={timeline}.", doubt.explanation()))
             }
             Self::Withheld(doubt, _) => {

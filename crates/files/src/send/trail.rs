@@ -45,7 +45,11 @@ impl Trail {
     }
 
     /// The claim of the clear end of what has been `read`, and its id, if that took at least so many pages.
-    pub(super) fn record(&mut self, read: Range<Height>, pages_min: usize) -> Option<(PaymentId, Operation)> {
+    pub(super) fn record(
+        &mut self,
+        read: Range<Height>,
+        pages_min: usize,
+    ) -> Option<(PaymentId, Operation)> {
         // A span that was not read to its end may have left a mark below those that were.
         let clear = self.last_marked.map_or(Height(0), Height::next).max(read.start)..read.end;
         if self.pages < pages_min || clear.is_empty() {

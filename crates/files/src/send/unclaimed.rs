@@ -106,7 +106,8 @@ impl Run<'_> {
         if let Some(link) = self.search_index(&sought, &references).await? {
             return Ok(Some(link));
         }
-        let needed_from = if references.len() == file.items.len() { file.created } else { file.earliest };
+        let needed_from =
+            if references.len() == file.items.len() { file.created } else { file.earliest };
         let mut floor = self.since.height().next();
         loop {
             match self.search_feed(&sought, needed_from, has_made_ids, floor).await {
@@ -187,11 +188,13 @@ impl Run<'_> {
         let mut further: Option<(Instant, usize)> = None;
         while end > floor
             && further.is_none_or(|(began, pages)| {
-                goes_further && (trail.pages < pages + FURTHER_PAGES_MIN || began.elapsed() < FURTHER)
+                goes_further
+                    && (trail.pages < pages + FURTHER_PAGES_MIN || began.elapsed() < FURTHER)
             })
         {
             let start = Height(end.0.saturating_sub(span)).max(floor);
-            let is_older = further.is_some() || Some(age::time_of(self.client, Some(start)).await?) < needed_from;
+            let is_older = further.is_some()
+                || Some(age::time_of(self.client, Some(start)).await?) < needed_from;
             // Only a cursor from a replica names its timeline.
             let (mut cursor, mut pages) = (Cursor { height: start, ..now }, 0);
             // A span is read forwards, so a full one would spend its time on blocks that are not needed.

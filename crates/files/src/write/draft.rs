@@ -9,14 +9,18 @@ use super::{
     incoming::UNKNOWN,
     originals::Earlier,
     schema::Fitter,
-    xml::{Xml, printable, uetr},
+    xml::{Xml, printable, readable, uetr},
 };
 use crate::{
     Directory, Names, Original,
     details::{self, Elements},
     directory::{MEMBER_SCHEME, Party},
     labels::{label, transaction_id},
+    read::NO_REASON,
 };
+
+/// The most characters in a line of remittance text.
+pub(super) const LINE_CHARS_MAX: usize = 140;
 
 /// What is left of a payment's details to be placed.
 pub(super) struct Draft<'a> {
@@ -185,7 +189,12 @@ impl<'a> Draft<'a> {
 
     /// The reason of a return, with what the details say of it.
     pub(super) fn reason(&mut self, of: ReturnOf) -> Value {
-        let code = json!({ "Cd": of.reason.to_string() });
+        let (code, stated) = (of.reason.to_string(), self.peek(&["RtrRsnInf", "Rsn"]));
+        // The ledger takes only the standard's own codes from a message, and else has none.
+        let code = match stated["Prtry"].as_str().filter(|_| code == NO_REASON) {
+            Some(own) if label(own).is_some() => json!({ "Prtry": own }),
+            _ => json!({ "Cd": code }),
+        };
         json!({
             "Orgtr": self.take(&["RtrRsnInf", "Orgtr"]),
             "Rsn": self.overrule(&["RtrRsnInf", "Rsn"], code),
@@ -316,8 +325,7 @@ pub(super) fn agent(member: MemberId) -> Value {
 
 /// A reference as remittance information, in lines that fit even where its characters are escaped.
 pub(super) fn remittance(reference: &str) -> Value {
-    const LINE_CHARS_MAX: usize = 140;
-    let characters = Vec::from_iter(printable(reference).chars());
+    let characters = Vec::from_iter(readable(reference).chars());
     json!({ "Ustrd": Vec::from_iter(characters.chunks(LINE_CHARS_MAX).map(String::from_iter)) })
 }
 

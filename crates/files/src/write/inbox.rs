@@ -7,6 +7,7 @@ use kestrel_types::{self as types, DayClose, EventKind, Operation, Place, Timest
 
 use super::{
     Incoming,
+    calendar::Calendar,
     currencies::Currencies,
     incoming::told_transfer,
     json, notice,
@@ -14,13 +15,14 @@ use super::{
     outcome::Outcome,
     xml::Layout,
 };
-use crate::{Directory, KnownPayments, Status, labels::Labels};
+use crate::{Directory, KnownPayments, Status, labels::Labels, send::is_of_late_offer};
 
 /// Turns the pages of one reader into messages. Each follows from the ledger alone, so every reader gets the same.
 pub struct Inbox {
     client: Client,
     originals: Originals,
     currencies: Currencies,
+    calendar: Calendar,
 }
 
 /// One thing that a member is told.
@@ -40,13 +42,13 @@ impl Inbox {
     /// It notes each offer in `known`, so that its end and its answer need not look it up.
     pub fn new(client: Client, known: Arc<KnownPayments>) -> Self {
         let originals = Originals::new(client.clone(), known);
-        Self { client, originals, currencies: Currencies::default() }
+        Self { client, originals, currencies: Currencies::default(), calendar: Calendar::default() }
     }
 
     /// The messages of a page, in the order of the log. After an error it may be called again.
     pub async fn messages(&mut self, page: &FeedPage) -> Result<Vec<Message>, Error> {
         self.originals.note_offers(page);
-        let payments = self.credits(&page.entries, &page.events).await?;
+        let payments = self.credits(page).await?;
         let mut all = Vec::from_iter(payments.into_iter().map(Content::Payment));
         for entry in &page.entries {
             all.extend(self.own(entry).await?.map(Content::Outcome));
@@ -61,24 +63,23 @@ impl Inbox {
     }
 
     /// Only the offers, the payments and the returns to the member in a part of its feed.
-    pub async fn incoming(
-        &mut self,
-        entries: &[FeedEntry],
-        events: &[FeedEvent],
-    ) -> Result<Vec<Incoming>, Error> {
-        let payments = self.credits(entries, events).await?.into_iter();
+    pub async fn incoming(&mut self, page: &FeedPage) -> Result<Vec<Incoming>, Error> {
+        let payments = self.credits(page).await?.into_iter();
         let mut all = Vec::from_iter(payments.map(|it| Message(Content::Payment(it))));
         self.label(&mut all).await?;
         let payment = |it: Message| if let Content::Payment(it) = it.0 { Some(it) } else { None };
         Ok(all.into_iter().filter_map(payment).collect())
     }
 
-    async fn credits(
-        &mut self,
-        entries: &[FeedEntry],
-        events: &[FeedEvent],
-    ) -> Result<Vec<Incoming>, Error> {
-        Incoming::among(&self.client, &mut self.currencies, entries, events).await
+    async fn credits(&mut self, page: &FeedPage) -> Result<Vec<Incoming>, Error> {
+        let FeedPage { entries, events, closes, .. } = page;
+        let mut all = Incoming::among(&self.client, &mut self.currencies, entries, events).await?;
+        self.calendar.note(closes);
+        for payment in &mut all {
+            payment.closed =
+                self.calendar.closed_before(&self.client, payment.place.height).await?;
+        }
+        Ok(all)
     }
 
     /// Gives each message about an earlier payment the names by which the member knows that payment.
@@ -93,7 +94,8 @@ impl Inbox {
                 Content::Payment(it) => it.original = earlier(false),
                 // Past retention, only an offer's id and reference are left.
                 Content::Outcome(it) => {
-                    let bare = || Labels::of(Some(it.id), None, it.transfer.reference.as_deref());
+                    let reference = it.money.as_ref().and_then(|it| it.0.reference.as_deref());
+                    let bare = || Labels::of(Some(it.id), None, reference);
                     it.labels = earlier(it.is_incoming).map_or_else(bare, Earlier::labels);
                 }
                 Content::Notice(it, original) => *original = earlier(it.notice.payer != member),
@@ -109,6 +111,9 @@ impl Inbox {
             return Ok(None);
         };
         let (operation, returned) = (&sent.request.operation, sent.request.operation.as_return());
+        if let Some(id) = operation.payment_id().filter(|_| is_of_late_offer(operation)) {
+            return Ok(Some(Outcome::late(place, time, sent.member, id)));
+        }
         let Some((id, transfer)) = told_transfer(operation) else { return Ok(None) };
         let (code, status) = match sent.outcome {
             types::Outcome::Refused(why) => ("refused", Status::Refused(place, why)),
@@ -137,8 +142,7 @@ impl Inbox {
             id,
             payer: sent.member,
             payee: returned.map(|it| it.payer),
-            transfer: transfer.clone(),
-            currency,
+            money: Some((transfer.clone(), currency)),
             returns: returned.map(|it| it.of),
             labels,
             is_end: false,
@@ -161,8 +165,7 @@ impl Inbox {
                 id,
                 payer: event.payer,
                 payee: Some(event.payee),
-                transfer: event.payment().transfer,
-                currency: event.currency,
+                money: Some((event.payment().transfer, event.currency)),
                 returns: None,
                 labels: Labels::default(),
                 is_end: true,

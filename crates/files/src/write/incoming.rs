@@ -10,12 +10,13 @@ use std::{
 
 use kestrel_client::{Client, Error, FeedEntry, FeedEvent};
 use kestrel_types::{
-    Currency, Details, EventKind, MemberId, Operation, PaymentId, Place, ReturnOf, Timestamp,
-    Transfer,
+    BusinessDate, Currency, Details, EventKind, MemberId, Operation, PaymentId, Place, ReturnOf,
+    Timestamp, Transfer,
 };
 use serde_json::{Value, json};
 
 use super::{
+    calendar::date_at,
     currencies::Currencies,
     draft::{self, Draft},
     originals::Earlier,
@@ -48,6 +49,8 @@ pub struct Incoming {
     pub details: Option<Details>,
     /// If it is a return of a payment that is retained, that payment.
     pub(super) original: Option<Earlier>,
+    /// The date of the last business day that was closed before it.
+    pub(super) closed: Option<BusinessDate>,
 }
 
 impl Incoming {
@@ -85,6 +88,7 @@ impl Incoming {
                     returns: credit.returns,
                     details: credit.details.clone(),
                     original: None,
+                    closed: None,
                 });
             }
         }
@@ -105,6 +109,7 @@ impl Incoming {
                     returns: None,
                     details: details.clone(),
                     original: None,
+                    closed: None,
                 });
             }
         }
@@ -143,7 +148,7 @@ impl Incoming {
         let settled =
             self.lifetime_ms.is_none().then(|| json!({ "CdtDtTm": format!("{recorded:.3}") }));
         for (name, truth) in [
-            ("IntrBkSttlmDt", json!(recorded.strftime("%F").to_string())),
+            ("IntrBkSttlmDt", json!(date_at(self.time, self.closed).to_string())),
             ("SttlmTmIndctn", settled.into()),
             ("InstgAgt", self.payer.map(draft::agent).into()),
             ("InstdAgt", draft::agent(self.payee)),

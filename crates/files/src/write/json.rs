@@ -5,9 +5,13 @@ use kestrel_types::{Currency, MemberId, PaymentId, ReturnOf, Transfer};
 use serde_json::{Map, Value, json};
 
 use super::{
-    Incoming, Message, inbox::Content, notice, originals::Earlier, report::place, xml::time,
+    Incoming, Message, draft::LINE_CHARS_MAX, inbox::Content, notice, originals::Earlier,
+    report::place, xml::time,
 };
 use crate::{Directory, Status};
+
+/// The most characters in a line of a reason's text.
+const REASON_CHARS_MAX: usize = 105;
 
 /// The members of an object, of which those that are null are left out.
 #[derive(Default)]
@@ -38,12 +42,13 @@ impl Fields {
         &mut self,
         id: Option<PaymentId>,
         [payer, payee]: [Option<MemberId>; 2],
-        (transfer, currency): (&Transfer, Currency),
+        money: Option<(&Transfer, Currency)>,
         returns: Option<ReturnOf>,
     ) {
         self.text("id", id);
         self.text("payer", payer);
         self.text("payee", payee);
+        let Some((transfer, currency)) = money else { return };
         self.text("from", Some(transfer.from));
         self.text("to", Some(transfer.to));
         self.set("amount", currency.format_amount(transfer.amount.0));
@@ -69,9 +74,14 @@ impl Fields {
     fn transaction(&mut self, transaction: Value) {
         let reasons =
             ["RtrRsnInf", "CxlRsnInf", "CxlStsRsnInf"].map(|it| &transaction[it]["AddtlInf"]);
-        let text = String::from_iter(
-            [&transaction["RmtInf"]["Ustrd"]].into_iter().chain(reasons).flat_map(texts),
-        );
+        let reasons = reasons.into_iter().flat_map(texts).map(|it| (it, REASON_CHARS_MAX));
+        let lines = texts(&transaction["RmtInf"]["Ustrd"]).map(|it| (it, LINE_CHARS_MAX));
+        // A full line is part of a longer text that was cut there.
+        let (mut text, mut between) = (String::new(), "");
+        for (line, chars_max) in lines.chain(reasons) {
+            text.extend([between, line]);
+            between = if line.chars().count() == chars_max { "" } else { "\n" };
+        }
         self.set("text", Some(text).filter(|it| !it.is_empty()));
         self.set("transaction", transaction);
     }
@@ -83,6 +93,7 @@ impl Fields {
         };
         let own_name = [&transaction["PmtId"]["TxId"], &transaction["RtrId"]];
         self.set("transaction_id", own_name.into_iter().find_map(Value::as_str));
+        self.set("reason", transaction["RtrRsnInf"]["Rsn"]["Prtry"].as_str());
         if payment.returns.is_none() {
             self.set("debtor", party(&transaction, ["Dbtr", "DbtrAcct", "DbtrAgt"]));
             self.set("creditor", party(&transaction, ["Cdtr", "CdtrAcct", "CdtrAgt"]));
@@ -102,6 +113,16 @@ pub fn json_status(id: PaymentId, payer: Option<MemberId>, status: &Status) -> V
     fields.0.into()
 }
 
+/// The answer to an instruction of an array that was not sent, since something is wrong with it.
+pub fn json_invalid(id: Option<PaymentId>, why: &str) -> Value {
+    let mut fields = Fields::default();
+    fields.text("id", id);
+    fields.set("status", "invalid");
+    // It may quote what was sent.
+    fields.set("explanation", &why[..why.floor_char_boundary(2000)]);
+    fields.0.into()
+}
+
 pub(super) fn message(message: &Message, directory: &Directory) -> Value {
     let mut fields = Fields::default();
     fields.set("type", message.kind().join("."));
@@ -112,7 +133,7 @@ pub(super) fn message(message: &Message, directory: &Directory) -> Value {
             fields.payment(
                 it.id,
                 [it.payer, Some(it.payee)],
-                (&it.transfer, it.currency),
+                Some((&it.transfer, it.currency)),
                 it.returns,
             );
             fields.set("lifetime_ms", it.lifetime_ms);
@@ -122,7 +143,7 @@ pub(super) fn message(message: &Message, directory: &Directory) -> Value {
             fields.payment(
                 Some(it.id),
                 [Some(it.payer), it.payee],
-                (&it.transfer, it.currency),
+                it.money.as_ref().map(|(transfer, currency)| (transfer, *currency)),
                 it.returns,
             );
             fields.set("transaction_id", it.labels.names.transaction.as_deref());

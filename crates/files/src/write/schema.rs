@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use jiff::civil::{Date, Time};
 use serde_json::{Value, json};
 
-use super::xml::{is_printable_ascii, printable};
+use super::xml::{is_printable_ascii, readable};
 use crate::details::Elements;
 
 /// One element of a sequence or a choice.
@@ -86,7 +86,7 @@ impl Fitter {
     }
 
     fn escaped(&mut self, text: &str) -> String {
-        let escaped = printable(text);
+        let escaped = readable(text);
         self.has_lost |= escaped != text;
         escaped
     }

@@ -11,6 +11,7 @@ use kestrel_types::{AccountId, Amount, BusinessDate, Currency, Day, PaymentId, R
 use serde_json::{Value, json};
 
 use super::{
+    calendar::date_at,
     draft::{self, Draft, members_named},
     originals::Originals,
     xml::{Xml, time, uetr, unhyphenated},
@@ -20,7 +21,6 @@ use crate::{
     labels::{Labels, label, transaction_id},
 };
 
-const DAY_US: u64 = 24 * 60 * 60 * 1_000_000;
 const PARTIES: [&str; 7] =
     ["InitgPty", "Dbtr", "DbtrAcct", "UltmtDbtr", "Cdtr", "CdtrAcct", "UltmtCdtr"];
 const AGENTS: [&str; 5] = ["DbtrAgt", "CdtrAgt", "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"];
@@ -96,7 +96,7 @@ pub fn camt_053(
         ..
     } = of;
     draft::check_currency(*currency)?;
-    let date = day.date.unwrap_or_else(|| unfinished_date(day)).to_string();
+    let date = day.date.unwrap_or_else(|| date_at(day.time, day.previous_date)).to_string();
     let (last_balance, suffix) =
         if day.date.is_some() { ("CLBD", "") } else { ("ITBD", "-interim") };
     let body = |xml: &mut Xml<_>| {
@@ -134,12 +134,6 @@ pub fn camt_054(
             summary_and_entries(xml, of, directory)
         })
     })
-}
-
-/// The ledger's date in UTC, or the day after the last that was closed if that is later.
-fn unfinished_date(day: &Day) -> BusinessDate {
-    let today = (day.time.0 / DAY_US) as u32;
-    BusinessDate(day.previous_date.map_or(today, |closed| today.max(closed.0 + 1)))
 }
 
 fn account_element(
@@ -186,6 +180,7 @@ fn entry(
     xml.signed_amount(entry.change.0, currency)?;
     xml.text(&["Sts", "Cd"], "BOOK")?;
     xml.text(&["BookgDt", "DtTm"], &format!("{booked:.3}"))?;
+    xml.text(&["ValDt", "Dt"], &date_at(entry.time, of.day.previous_date).to_string())?;
     xml.text(
         &["AcctSvcrRef"],
         &format!("{}:{}:{}", entry.place.height, entry.place.index, entry.leg),

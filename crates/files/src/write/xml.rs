@@ -10,6 +10,7 @@ use kestrel_api::escape_controls;
 use kestrel_types::{Currency, PaymentId};
 use quick_xml::{
     Writer,
+    escape::escape,
     events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event},
 };
 use serde_json::Value;
@@ -90,9 +91,14 @@ impl<W: Write> Xml<W> {
         path.iter().rev().try_for_each(|name| self.0.write_event(Event::End(BytesEnd::new(*name))))
     }
 
-    /// Writes text of Kestrel's own, or text that is [`printable`].
+    /// Writes text of Kestrel's own, or text that is [`readable`].
     pub(super) fn text(&mut self, path: &[&str], text: &str) -> Result<()> {
-        self.within(path, |xml| xml.0.write_event(Event::Text(BytesText::new(text))))
+        // A parser would turn a bare carriage return into a line feed, and it would end a line of the stream.
+        let text = match text.contains('\r') {
+            true => BytesText::from_escaped(escape(text).replace('\r', "&#13;")),
+            false => BytesText::new(text),
+        };
+        self.within(path, |xml| xml.0.write_event(Event::Text(text)))
     }
 
     /// Writes elements that have the form of [details](crate::details), and whose names and texts are valid.
@@ -143,6 +149,17 @@ pub(super) fn printable(text: &str) -> String {
         return text.into();
     }
     escape_controls(text).replace('\u{fffe}', r"\ufffe").replace('\u{ffff}', r"\uffff")
+}
+
+/// Likewise for a name or a remittance, which keeps its white space, and the marks that Arabic and Hebrew need.
+pub(super) fn readable(text: &str) -> String {
+    let is_kept = |it| matches!(it, '\t' | '\r' | '\u{61c}' | '\u{200e}' | '\u{200f}');
+    let mut readable = String::with_capacity(text.len());
+    for part in text.split_inclusive(is_kept) {
+        let rest = part.strip_suffix(is_kept).unwrap_or(part);
+        readable.extend([&printable(rest), &part[rest.len()..]]);
+    }
+    readable
 }
 
 pub(super) fn is_printable_ascii(text: &str) -> bool {
