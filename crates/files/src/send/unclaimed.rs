@@ -35,7 +35,7 @@ const SPAN_PAGES_MAX: usize = 4;
 const FURTHER: Duration = Duration::from_millis(500);
 const FURTHER_PAGES_MIN: usize = 16;
 /// A search that has read so many pages records the newest span that it found clear, which later ones then skip.
-const PAGES_PER_RECORD: usize = 64;
+const PAGES_PER_RECORD: usize = 16;
 /// The most pages that are read above a lost block.
 const GAP_PAGES_MAX: usize = 4 * FURTHER_PAGES_MIN;
 /// An id is made again with so many of the file's names for one account, and as many for one amount.
