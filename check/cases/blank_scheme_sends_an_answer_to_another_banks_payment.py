@@ -31,6 +31,8 @@ told = payee.events("format=iso")[-1][1]
 print("The payee is told of", agent := re.search("<DbtrAgt>.*?</DbtrAgt>", told)[0])
 back = tag("RtrId", "R-1") + repeating(told, "EndToEndId", "TxId", "UETR") + euros("OrgnlIntrBkSttlmAmt", "700.00")
 back += euros("RtrdIntrBkSttlmAmt", "700.00") + tag("RtrRsnInf/Rsn/Cd", "AC04") + tag("OrgnlTxRef", agent)
+in_dollars = back.replace('<OrgnlIntrBkSttlmAmt Ccy="EUR"', '<OrgnlIntrBkSttlmAmt Ccy="USD"')
+assert payee.post(redated(pacs_004("RETURN-0", [in_dollars])))[0] == 422
 payee.post(redated(pacs_004("RETURN-1", [back])))
 verdict(
     office.gained(101) != -70000 and "the return of member 3's payment has undone member 1's",

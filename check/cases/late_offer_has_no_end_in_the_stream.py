@@ -19,5 +19,10 @@ answer = payer.sent(
     between_customers("offer", "T-1", **({"amount": "99000000.00"} if CONTROL else {"instructed": late}))
 )
 assert answer["status"] == "refused"
-ends = [name for name, data, _ in payer.events() if data.get("id") == answer["id"]]
-verdict(len(ends) != 1 and f"an offer that is refused with {answer['reason']} has these ends in the stream: {ends}")
+ends = [data for _, data, _ in payer.events() if data.get("id") == answer["id"]]
+told = [[it.get(name) for name in ("type", "transaction_id", "from", "to", "currency", "reason")] for it in ends]
+verdict(
+    told != [["outgoing.refused", "T-1", "101", "201", "EUR", answer["reason"]]]
+    and f"an offer that is refused with {answer['reason']} has these ends in the stream: {ends}",
+    not CONTROL and ">10.00<" not in str(payer.events("")) and "its pacs.002 lacks the amount",
+)

@@ -168,12 +168,13 @@ def test_bad_input_is_refused_with_its_cause(home: Path, payer: Connector) -> No
         (payment(debtor={"account": "202"}), "", 422, "no account 202"),
         (payment(creditor={"account": "NL92ABNA0417164300", "bic": "GAMMFRPP"}), "", 400, "check digits"),
         (payment(creditor={"bic": "NONEDEFF"}), "", 400, "NONEDEFF"),
-        ([payment("transfer"), payment(amount="x")], "", 400, "instruction 2"),
         ([payment("transfer")] * 10_001, "", 413, "10000"),
         (b" " * (17 << 20), "", 413, "16 MiB"),
     ]:
         answer = payer.send(message, query)
         assert (answer.code, cause in answer.json()["error"]) == (code, True), answer.text
+    unread = payer.send([payment(amount="x")])
+    assert unread.code == 422 and "amount" in unread.json()[0]["explanation"]
     assert payer.ask("POST", "/v1/messages", iter([b" " * (1 << 20)] * 17)).code == 413
     assert payer.so_far() == [] and balance(home, 101) == FUNDS
 

@@ -89,6 +89,8 @@ pub(crate) struct Origin {
     pub(crate) is_payee_pooled: bool,
     /// Whether it rejects with a proprietary reason, which releases before 0.5.0 sent as none.
     pub(crate) has_own_reason: bool,
+    /// Whom a recall's refusal is addressed to. That is its payment's payer, or else the clearing system.
+    pub(crate) assignee: Option<MemberId>,
 }
 
 impl Origin {

@@ -11,6 +11,7 @@ mod file;
 mod ids;
 mod known;
 mod labels;
+mod late;
 mod lookup;
 mod read;
 mod send;

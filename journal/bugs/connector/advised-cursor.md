@@ -20,4 +20,4 @@ The error names the first block to take back, and gives the whole cursor. That b
 
 ## Cost
 
-If the replica cannot place the cursor's timeline, the error still refers to the announced height.
+If the replica cannot place the cursor's timeline, the error still refers to the announced height, or to the reader's own cursor if that is lower. A review found that the first wording lacked that clause, and skipped payments: [`advice_after_a_restore_skips_what_a_slow_hub_has_not_read`](../../../check/cases/advice_after_a_restore_skips_what_a_slow_hub_has_not_read.py).

@@ -12,7 +12,7 @@ A search with no payer took one match for the only one, although it had not seen
 
 ## Fix
 
-Once history is past retention, an id that is no UETR needs its payer, in the Rust and Python clients too. A camt.029 takes it from its assignee. A pacs.002 needs none if it was made within the retained history, which then has the end of any offer that it has answered. While the floor is under two hours old, the open offers are checked as well.
+Once history is past retention, an id that is no UETR needs its payer, in the Rust and Python clients too. A camt.029 then takes it from its assignee. A pacs.002 needs none if it was made within the retained history, which then has the end of any offer that it has answered. While the floor is under two hours old, the open offers are checked as well.
 
 ## Test
 

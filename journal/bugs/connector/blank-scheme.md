@@ -12,7 +12,7 @@ The writer took any `ClrSysId` for another scheme, and the reader took a blank o
 
 ## Fix
 
-An agent is dropped if any of its names may be read as another member's. One that does not show the payer gets the payer's id beside its own name, which the reader takes first. A statement does not know the payer, so it drops a member's name that the directory does not bear out.
+An agent is dropped if any of its names may be read as another member's. One that does not show the payer gets the payer's id beside its own name, which the reader takes unless the rest of the agent names another member. A statement does not know the payer, so it drops a member's name that the directory does not bear out.
 
 ## Test
 

@@ -12,7 +12,7 @@ An independent test that connected a bank's hub found it. After an outage of ove
 
 ## Fix
 
-The stream has `outgoing.refused` for that claim. The ledger has nothing else of the offer, so the event has no amount or accounts, and names it only by the id that the answer gave.
+The claim now has the offer's terms and names as its details, and the stream makes `outgoing.refused` of those. A first try gave the event only an id. That broke a hub which reads the amount and the reference of every end, as the manual allows. So a claim of an earlier release, which has no details, still has no event.
 
 ## Test
 

@@ -79,7 +79,8 @@ impl Service {
             ),
             None => format!(
                 "Take back what you booked above the height that the operator announced, and resume at the block \
-                 after that one, by giving that block's height with the index {index}"
+                 after that one. If your own cursor is lower, take back what you booked in its block, and resume at \
+                 that block instead. Give the block's height with the index {index}"
             ),
         };
         let detail = format!(

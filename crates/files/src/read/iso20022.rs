@@ -308,6 +308,7 @@ impl<'a> Reader<'a> {
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             has_own_reason: false,
+            assignee: None,
         };
         let is_instant = details.is_instant() && !self.terms.is_lifetime_chosen;
         let lifetime_ms = lifetime_ms.map(|it| if is_instant { INSTANT_LIFETIME_MS } else { it });

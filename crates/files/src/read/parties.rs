@@ -28,11 +28,19 @@ struct Bank<'a> {
 
 impl<'a> Bank<'a> {
     /// A payee's message gives the paying member's id beside any name that does not show it.
-    fn of_payer(agent: Option<Element<'a>>) -> Result<Self> {
+    fn of_payer(agent: Option<Element<'a>>, directory: &Directory) -> Result<Self> {
         let others = agent.iter().flat_map(|it| it.all("FinInstnId")).flat_map(|it| it.all("Othr"));
         for other in others {
             if other.text_at(&["SchmeNm", "Prtry"])?.is_some_and(|it| it == MEMBER_SCHEME) {
                 let member = Some(other.require(&["Id"])?.parse(str::parse)?);
+                // An earlier release passed on whatever a payer wrote there.
+                if self::member(directory, agent)
+                    .ok()
+                    .flatten()
+                    .is_some_and(|it| Some(it) != member)
+                {
+                    return Err(other.error("names another member than the rest of its agent does"));
+                }
                 return Ok(Self { member, ..Self::default() });
             }
         }
@@ -125,9 +133,9 @@ pub(super) fn payer(
     transaction: Element<'_>,
     given: Option<MemberId>,
 ) -> Result<Option<MemberId>> {
-    let mut bank = Bank::of_payer(transaction.find(&["OrgnlTxRef", "DbtrAgt"])?)?;
+    let mut bank = Bank::of_payer(transaction.find(&["OrgnlTxRef", "DbtrAgt"])?, directory)?;
     if bank.bic.or(bank.other).is_none() && bank.member.is_none() {
-        bank = Bank::of_payer(transaction.find(&["RtrChain", "CdtrAgt"])?)?;
+        bank = Bank::of_payer(transaction.find(&["RtrChain", "CdtrAgt"])?, directory)?;
     }
     let listed = bank.bic.map(|bic| bic.parse(|text| directory.member(text))).transpose()?;
     if let Some(named) = listed.flatten().or(bank.member) {

@@ -48,7 +48,6 @@ impl Reader<'_> {
         // The assignee may be the clearing system.
         let assignee = message.find(&["Assgnmt", "Assgne", "Agt"])?;
         let assignee = parties::member(self.directory, assignee).ok().flatten();
-        let assignee = assignee.filter(|it| *it != MemberId::OPERATOR);
         let of_message = message.find(&["Sts", "Conf"])?;
         let refusal = |transaction: Element<'_>| {
             let status = transaction.find(&["TxCxlSts"])?.or(of_message);
@@ -59,13 +58,15 @@ impl Reader<'_> {
                     "is {text}, but only a refusal (RJCR) can be sent: agree with a pacs.004"
                 )));
             }
-            let payer = parties::payer(self.directory, transaction, self.terms.payer)?.or(assignee);
-            self.notice(
+            let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
+            let mut item = self.notice(
                 transaction,
                 NoticeKind::RecallRefusal,
                 payer,
                 ["CxlStsId", "RslvdCase", "CxlStsRsnInf"],
-            )
+            )?;
+            item.origin.assignee = assignee;
+            Ok(item)
         };
         message.all("CxlDtls").flat_map(|it| it.all("TxInfAndSts")).map(refusal).collect()
     }

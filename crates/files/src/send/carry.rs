@@ -48,6 +48,7 @@ impl Run<'_> {
         };
         // The sender's own clock gave the time of acceptance, and an idle ledger's newest block may be a minute old.
         let (takes_details, now) = (rules >= RulesVersion::V4, Timestamp::now());
+        self.rules_take_details = takes_details;
         let mut unfit = Vec::new();
         for (at, (item, operation)) in items.iter().zip(&mut self.operations).enumerate() {
             if let Some(deadline) = item.deadline {

@@ -63,7 +63,13 @@ impl<'a> Lookup<'a> {
         id: PaymentId,
         created: Option<Timestamp>,
     ) -> Result<(Payment, bool), Error> {
-        let (payment, floor) = self.find_afresh(id, None, Need::Terms).await?;
+        let mut found = self.search_afresh(id, None, Need::Terms).await?;
+        // An answer to an offer that has ended moves nothing, so its repeat need not be told from one to a transfer.
+        let offers = Vec::from_iter(found.payments.iter().filter(|it| it.kind == Kind::Offer));
+        if matches!(offers[..], [only] if !only.is_open()) {
+            found.payments.retain(|it| it.kind == Kind::Offer);
+        }
+        let (payment, floor) = self.only(found, id, None)?;
         let Some(floor) = floor else { return Ok((payment, false)) };
         let above = self.common.floors.above(self.client, Height(floor.0.saturating_sub(2)));
         let retained_from = above.await?.retained_from;
@@ -79,11 +85,31 @@ impl<'a> Lookup<'a> {
         payer: Option<MemberId>,
         need: Need,
     ) -> Result<(Payment, Option<Height>), Error> {
+        self.only(self.search_afresh(id, payer, need).await?, id, payer)
+    }
+
+    async fn search_afresh(
+        &self,
+        id: PaymentId,
+        payer: Option<MemberId>,
+        need: Need,
+    ) -> Result<Found, Error> {
         self.catch_up().await?;
-        let Found { mut payments, truncated_before, .. } = self.search(id, payer, need).await?;
-        let member = self.client.identity().member;
-        payments
+        let (mut found, member) =
+            (self.search(id, payer, need).await?, self.client.identity().member);
+        found
+            .payments
             .retain(|it| payer.is_some() || it.payee == Some(member) && it.kind != Kind::Return);
+        Ok(found)
+    }
+
+    fn only(
+        &self,
+        Found { mut payments, truncated_before, .. }: Found,
+        id: PaymentId,
+        payer: Option<MemberId>,
+    ) -> Result<(Payment, Option<Height>), Error> {
+        let member = self.client.identity().member;
         match &payments[..] {
             [] if truncated_before.is_some() => Err(Error::TooOld),
             [] => {

@@ -109,10 +109,21 @@ impl Express {
         let is_retained = file.created.is_some_and(|it| it > facts.floor.retained_from);
         // This rules nothing out, but an id that is retained still gets its outcome.
         let since = if is_retained { facts.floor.since } else { ReadToken(0) };
-        let (operations, late, recap) = Default::default();
+        let (operations, late, rules_take_details, recap) = Default::default();
         let (timeline, progress) = (facts.timeline, &|_, _| {});
-        let mut run =
-            Run { client, common, file, operations, late, timeline, since, start, recap, progress };
+        let mut run = Run {
+            client,
+            common,
+            file,
+            operations,
+            late,
+            rules_take_details,
+            timeline,
+            since,
+            start,
+            recap,
+            progress,
+        };
         let takes_details = run.prepare(Some(facts.rules)).await?;
         let statuses = self.claim_and_pay(&mut run).await.transpose();
         let Some(statuses) = statuses else { return Ok(None) };

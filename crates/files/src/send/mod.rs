@@ -45,7 +45,7 @@ pub use self::{
     express::Express,
     status::{Doubt, Status},
 };
-use crate::{Action, FileError, KnownPayments, PaymentFile, lookup::Barrier};
+use crate::{Action, FileError, KnownPayments, PaymentFile, late, lookup::Barrier};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
@@ -124,6 +124,8 @@ struct Run<'a> {
     operations: Vec<Operation>,
     /// The rows whose time is up, in their order. Each has its id used up, unless it is recorded.
     late: Vec<usize>,
+    /// It is known only if some row has details or a deadline.
+    rules_take_details: bool,
     /// Rows are sent only in the timeline of their claims, since a recovery may lose those.
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
@@ -168,9 +170,20 @@ async fn send_with(
         try_join(check_paying_accounts(client, common, &file.items), age::check(client, file))
             .await?;
     client.learn_date().await?;
-    let (operations, late, recap) = Default::default();
-    let mut run =
-        Run { client, common, file, operations, late, timeline, since, start, recap, progress };
+    let (operations, late, rules_take_details, recap) = Default::default();
+    let mut run = Run {
+        client,
+        common,
+        file,
+        operations,
+        late,
+        rules_take_details,
+        timeline,
+        since,
+        start,
+        recap,
+        progress,
+    };
     let takes_details = run.prepare(None).await?;
     let statuses = run.admit_and_pay().await;
     run.conclude(statuses, takes_details).await
@@ -251,7 +264,10 @@ impl Run<'_> {
         self.retime().await?;
         let rows = Vec::from_iter((0..items.len()).filter(|at| bindings[*at].is_ok()));
         let operations = Vec::from_iter(rows.iter().map(|at| match self.is_late(*at) {
-            true => claim::of_late_offer(items[*at].id),
+            true => {
+                let terms = late::details_of(&items[*at]).filter(|_| self.rules_take_details);
+                claim::of_late_offer(items[*at].id).with_details(terms)
+            }
             false => self.operations[*at].clone(),
         }));
         let answers = self.submit_rest(&operations, |done| progress("answered", done)).await;

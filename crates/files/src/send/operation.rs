@@ -8,7 +8,8 @@ use futures_util::{
 };
 use kestrel_client::{Client, Error, Freshness, Received};
 use kestrel_types::{
-    Amount, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId, Reason, Transfer,
+    Amount, Currency, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId, Reason,
+    Transfer,
 };
 
 use super::{
@@ -82,10 +83,20 @@ async fn resolve(
             })
         }
         Action::Notice { kind, payment_id, to, reason, ref original } => {
-            let found = parties(run, lookups, (kind, payment_id), to, original).await;
+            let find = async |to| parties(run, lookups, (kind, payment_id), to, original).await;
+            let mut found = find(to).await;
+            let is_ambiguous = kind != NoticeKind::Recall
+                && to.is_none()
+                && matches!(found, Err(Error::Invalid(_)));
+            if is_ambiguous && item.origin.assignee.is_some() {
+                match find(item.origin.assignee).await {
+                    Err(Error::NotFound(_)) => {}
+                    of_assignee => found = of_assignee,
+                }
+            }
             let (payer, to) = match found {
                 // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
-                Err(error @ (Error::TooOld | Error::Invalid(_))) => {
+                Err(error) if is_ambiguous || error == Error::TooOld => {
                     let recorded = Box::pin(run.find(id)).await?;
                     let sent = recorded.as_ref().and_then(|it| it.operation.as_notice());
                     let is_same = |it: &&Notice| {
@@ -102,7 +113,8 @@ async fn resolve(
         Action::Return { payer, of, amount, currency, ref original } => {
             let found = Box::pin(lookups.payments.find(of.payment_id, payer, Need::End)).await;
             let member = run.client.identity().member;
-            let mut received = found.and_then(|it| part_to_return(member, &it, amount, original));
+            let mut received =
+                found.and_then(|it| part_to_return(member, &it, (amount, currency), original));
             // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
             if (matches!(received, Err(Error::TooOld | Error::Invalid(_)))
                 || run.since.0 > 0 && payer.is_none())
@@ -158,7 +170,7 @@ async fn parties(
 fn part_to_return(
     member: MemberId,
     payment @ &Payment { payer, id, .. }: &Payment,
-    amount: Amount,
+    (amount, currency): (Amount, Currency),
     original: &Original,
 ) -> Result<Received, Error> {
     let is_paid = matches!(payment.status, Status::Settled(_));
@@ -166,7 +178,9 @@ fn part_to_return(
         let why = format!("this member has received no payment with the id {id}");
         return Err(Error::NotFound(why.into()));
     }
-    let (known, mut legs) = (Known::from(payment), payment.legs.clone());
+    // The ledger refuses a return in another currency than its payment's.
+    let known = Known { currency: payment.currency.or(Some(currency)), ..Known::from(payment) };
+    let mut legs = payment.legs.clone();
     legs.sort_by_key(|it| (it.from, it.to));
     let mut parts = Vec::from_iter(legs.chunk_by(|a, b| (a.from, a.to) == (b.from, b.to)));
     if parts.len() > 1 {

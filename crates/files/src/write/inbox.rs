@@ -15,7 +15,7 @@ use super::{
     outcome::Outcome,
     xml::Layout,
 };
-use crate::{Directory, KnownPayments, Status, labels::Labels, send::is_of_late_offer};
+use crate::{Directory, KnownPayments, Status, labels::Labels, late, send::is_of_late_offer};
 
 /// Turns the pages of one reader into messages. Each follows from the ledger alone, so every reader gets the same.
 pub struct Inbox {
@@ -94,7 +94,7 @@ impl Inbox {
                 Content::Payment(it) => it.original = earlier(false),
                 // Past retention, only an offer's id and reference are left.
                 Content::Outcome(it) => {
-                    let reference = it.money.as_ref().and_then(|it| it.0.reference.as_deref());
+                    let reference = it.transfer.reference.as_deref();
                     let bare = || Labels::of(Some(it.id), None, reference);
                     it.labels = earlier(it.is_incoming).map_or_else(bare, Earlier::labels);
                 }
@@ -111,17 +111,18 @@ impl Inbox {
             return Ok(None);
         };
         let (operation, returned) = (&sent.request.operation, sent.request.operation.as_return());
-        if let Some(id) = operation.payment_id().filter(|_| is_of_late_offer(operation)) {
-            return Ok(Some(Outcome::late(place, time, sent.member, id)));
-        }
-        let Some((id, transfer)) = told_transfer(operation) else { return Ok(None) };
+        let late =
+            operation.details().filter(|_| is_of_late_offer(operation)).and_then(late::terms_in);
+        let of_late = operation.payment_id().zip(late.as_ref().map(|(transfer, _)| transfer));
+        let Some((id, transfer)) = of_late.or(told_transfer(operation)) else { return Ok(None) };
         let (code, status) = match sent.outcome {
+            _ if late.is_some() => ("refused", Status::late(place)),
             types::Outcome::Refused(why) => ("refused", Status::Refused(place, why)),
             _ if matches!(operation.inner(), Operation::Offer { .. }) => return Ok(None),
             _ if returned.is_some() => ("returned", Status::Settled(place)),
             _ => ("settled", Status::Settled(place)),
         };
-        let currency = match operation.stated_currency() {
+        let currency = match late.as_ref().map(|it| it.1).or(operation.stated_currency()) {
             Some(stated) => stated,
             None => match self.currencies.of(&self.client, transfer.from).await {
                 // It was refused, and is in no currency.
@@ -142,7 +143,8 @@ impl Inbox {
             id,
             payer: sent.member,
             payee: returned.map(|it| it.payer),
-            money: Some((transfer.clone(), currency)),
+            transfer: transfer.clone(),
+            currency,
             returns: returned.map(|it| it.of),
             labels,
             is_end: false,
@@ -165,7 +167,8 @@ impl Inbox {
                 id,
                 payer: event.payer,
                 payee: Some(event.payee),
-                money: Some((event.payment().transfer, event.currency)),
+                transfer: event.payment().transfer,
+                currency: event.currency,
                 returns: None,
                 labels: Labels::default(),
                 is_end: true,

@@ -42,13 +42,12 @@ impl Fields {
         &mut self,
         id: Option<PaymentId>,
         [payer, payee]: [Option<MemberId>; 2],
-        money: Option<(&Transfer, Currency)>,
+        (transfer, currency): (&Transfer, Currency),
         returns: Option<ReturnOf>,
     ) {
         self.text("id", id);
         self.text("payer", payer);
         self.text("payee", payee);
-        let Some((transfer, currency)) = money else { return };
         self.text("from", Some(transfer.from));
         self.text("to", Some(transfer.to));
         self.set("amount", currency.format_amount(transfer.amount.0));
@@ -133,7 +132,7 @@ pub(super) fn message(message: &Message, directory: &Directory) -> Value {
             fields.payment(
                 it.id,
                 [it.payer, Some(it.payee)],
-                Some((&it.transfer, it.currency)),
+                (&it.transfer, it.currency),
                 it.returns,
             );
             fields.set("lifetime_ms", it.lifetime_ms);
@@ -143,7 +142,7 @@ pub(super) fn message(message: &Message, directory: &Directory) -> Value {
             fields.payment(
                 Some(it.id),
                 [Some(it.payer), it.payee],
-                it.money.as_ref().map(|(transfer, currency)| (transfer, *currency)),
+                (&it.transfer, it.currency),
                 it.returns,
             );
             fields.set("transaction_id", it.labels.names.transaction.as_deref());

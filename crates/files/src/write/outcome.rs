@@ -27,8 +27,8 @@ pub(super) struct Outcome {
     pub(super) payer: MemberId,
     /// The ledger names it only for an offer and a return.
     pub(super) payee: Option<MemberId>,
-    /// The ledger has only the id of an offer that came too late to be made.
-    pub(super) money: Option<(Transfer, Currency)>,
+    pub(super) transfer: Transfer,
+    pub(super) currency: Currency,
     pub(super) returns: Option<ReturnOf>,
     pub(super) labels: Labels,
     /// Whether it is the end of an offer.
@@ -36,40 +36,23 @@ pub(super) struct Outcome {
 }
 
 impl Outcome {
-    /// Of the member's own offer whose time was up before it was made.
-    pub(super) fn late(place: Place, time: Timestamp, payer: MemberId, id: PaymentId) -> Self {
-        Self {
-            place,
-            time,
-            is_incoming: false,
-            code: "refused",
-            status: Status::late(place),
-            id,
-            payer,
-            payee: None,
-            money: None,
-            returns: None,
-            labels: Labels::of(Some(id), None, None),
-            is_end: false,
-        }
-    }
-
     pub(super) fn name(&self) -> String {
         message_name(self.place, if self.is_incoming { "i" } else { "o" }, self.time)
     }
 
     /// Writes a pacs.002.001.10. The same outcome always gives the same message.
     pub(super) fn write(&self, out: (impl Write, Layout)) -> Result<()> {
+        draft::check_currency(self.currency)?;
+        let Transfer { from, to, amount, .. } = self.transfer;
+        let original = json!({
+            "IntrBkSttlmAmt": draft::amount(amount, self.currency),
+            "DbtrAgt": draft::agent(self.payer),
+            "DbtrAgtAcct": draft::numbered_account(from),
+            "CdtrAgt": self.payee.map(draft::agent),
+            "CdtrAgtAcct": draft::numbered_account(to),
+        });
         let mut draft = Draft::of(None);
-        let mut original =
-            json!({ "DbtrAgt": draft::agent(self.payer), "CdtrAgt": self.payee.map(draft::agent) });
-        if let Some((Transfer { from, to, amount, .. }, currency)) = self.money {
-            draft::check_currency(currency)?;
-            let amount = draft.fit("Amount", draft::amount(amount, currency));
-            original["IntrBkSttlmAmt"] = amount.ok_or_else(draft::too_large)?;
-            original["DbtrAgtAcct"] = draft::numbered_account(from);
-            original["CdtrAgtAcct"] = draft::numbered_account(to);
-        }
+        draft.fit("Amount", original["IntrBkSttlmAmt"].clone()).ok_or_else(draft::too_large)?;
         let original = draft.finish("Original", original)?;
         let group = json!({ "OrgnlGrpInf": {
             "OrgnlMsgId": self.labels.message_id.as_deref().unwrap_or(incoming::UNKNOWN),
