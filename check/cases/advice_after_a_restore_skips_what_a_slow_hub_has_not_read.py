@@ -18,7 +18,7 @@ from hub_kit import Hub
 
 office = Office(replicas=3).open()
 hub = Hub(office, 2)
-office.run("transfer --from 101 --to 201 --amount 100", 1)
+first = int(office.ask("transfer --from 101 --to 201 --amount 100", 1)["height"])
 office.next_height()
 with hub.open("follow=false&format=json") as stream:
     cursor = re.findall(r"^id: (\S+)", stream.read().decode(), re.M)[-1]
@@ -51,5 +51,8 @@ if answer.status == 409:
     whole = re.search(r"\b\d+:\d+\b", said)
     after = min(announced + 1, int(cursor.split(":")[0])) if "own cursor" in said else announced + 1
     cursor = whole[0] if whole else f"{after}:{re.findall('[0-9]+', said)[-1]}"
-booked = 1 + sum(Decimal(it["amount"]) for _, it, _ in hub.events(f"format=json&cursor={cursor}"))
+# It keeps the first payment only if that lies below the block at which it resumes.
+booked = (first < int(cursor.split(":")[0])) + sum(
+    Decimal(it["amount"]) for _, it, _ in hub.events(f"format=json&cursor={cursor}")
+)
 verdict(booked != 321 and f"the hub resumes at {cursor} and has booked {booked} EUR, of 321.00 that were paid")
