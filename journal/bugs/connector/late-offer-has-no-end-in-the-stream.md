@@ -1,6 +1,6 @@
 # An offer that is refused as late has no end in the stream
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ An independent test that connected a bank's hub found it. After an outage of ove
 
 ## Fix
 
-None yet. It should test for `claim::is_of_late_offer`, as `standing` does, and write `outgoing.refused`.
+The claim now has the offer's terms and names as its details, and the stream makes `outgoing.refused` of those. A first try gave the event only an id. That broke a hub which reads the amount and the reference of every end, as the manual allows. So a claim of an earlier release, which has no details, still has no event.
 
 ## Test
 
-[`late_offer_has_no_end_in_the_stream`](../../../check/cases/late_offer_has_no_end_in_the_stream.py) is expected to fail.
+[`late_offer_has_no_end_in_the_stream`](../../../check/cases/late_offer_has_no_end_in_the_stream.py).
+
+## Cost
+
+None.

@@ -8,7 +8,8 @@ use futures_util::{
 };
 use kestrel_client::{Client, Error, Freshness, Received};
 use kestrel_types::{
-    Amount, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId, Transfer,
+    Amount, Currency, MemberId, Notice, NoticeKind, OpenOffer, Operation, PaymentId, Reason,
+    Transfer,
 };
 
 use super::{
@@ -21,6 +22,7 @@ use crate::{
     known::{Key, Known},
     labels::Labels,
     lookup::{Kind, Need, Payment},
+    read::NO_REASON,
 };
 
 type OpenOffers = Rc<HashMap<PaymentId, Vec<OpenOffer>>>;
@@ -70,6 +72,10 @@ async fn resolve(
         Action::Pay { .. } => item.payment(u32::MAX).expect("it is a payment"),
         Action::Answer { payer, rejection, ref original } => {
             let payer = payer_of_offer(run, lookups, id, payer, original).await?;
+            let rejection = match item.origin.has_own_reason {
+                true => Box::pin(unexplained(lookups, id, payer)).await?.or(rejection),
+                false => rejection,
+            };
             rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
                 payer,
                 id,
@@ -77,10 +83,20 @@ async fn resolve(
             })
         }
         Action::Notice { kind, payment_id, to, reason, ref original } => {
-            let found = parties(run, lookups, (kind, payment_id), to, original).await;
+            let find = async |to| parties(run, lookups, (kind, payment_id), to, original).await;
+            let mut found = find(to).await;
+            let is_ambiguous = kind != NoticeKind::Recall
+                && to.is_none()
+                && matches!(found, Err(Error::Invalid(_)));
+            if is_ambiguous && item.origin.assignee.is_some() {
+                match find(item.origin.assignee).await {
+                    Err(Error::NotFound(_)) => {}
+                    of_assignee => found = of_assignee,
+                }
+            }
             let (payer, to) = match found {
                 // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
-                Err(error @ (Error::TooOld | Error::Invalid(_))) => {
+                Err(error) if is_ambiguous || error == Error::TooOld => {
                     let recorded = Box::pin(run.find(id)).await?;
                     let sent = recorded.as_ref().and_then(|it| it.operation.as_notice());
                     let is_same = |it: &&Notice| {
@@ -97,7 +113,8 @@ async fn resolve(
         Action::Return { payer, of, amount, currency, ref original } => {
             let found = Box::pin(lookups.payments.find(of.payment_id, payer, Need::End)).await;
             let member = run.client.identity().member;
-            let mut received = found.and_then(|it| part_to_return(member, &it, amount, original));
+            let mut received =
+                found.and_then(|it| part_to_return(member, &it, (amount, currency), original));
             // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
             if (matches!(received, Err(Error::TooOld | Error::Invalid(_)))
                 || run.since.0 > 0 && payer.is_none())
@@ -112,6 +129,19 @@ async fn resolve(
                 .with_id(id)
         }
     })
+}
+
+/// The reason of an offer that was rejected with none. A repeat of that rejection must give the same.
+async fn unexplained(
+    lookups: &Lookups<'_>,
+    id: PaymentId,
+    payer: MemberId,
+) -> Result<Option<Reason>, Error> {
+    match lookups.payments.find(id, Some(payer), Need::End).await.map(|it| it.status) {
+        Ok(Status::Rejected(_, reason)) if reason.to_string() == NO_REASON => Ok(Some(reason)),
+        Ok(_) | Err(Error::NotFound(_) | Error::TooOld) => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 /// The payer of the payment that a notice is about, and the member that the notice goes to.
@@ -140,7 +170,7 @@ async fn parties(
 fn part_to_return(
     member: MemberId,
     payment @ &Payment { payer, id, .. }: &Payment,
-    amount: Amount,
+    (amount, currency): (Amount, Currency),
     original: &Original,
 ) -> Result<Received, Error> {
     let is_paid = matches!(payment.status, Status::Settled(_));
@@ -148,7 +178,9 @@ fn part_to_return(
         let why = format!("this member has received no payment with the id {id}");
         return Err(Error::NotFound(why.into()));
     }
-    let (known, mut legs) = (Known::from(payment), payment.legs.clone());
+    // The ledger refuses a return in another currency than its payment's.
+    let known = Known { currency: payment.currency.or(Some(currency)), ..Known::from(payment) };
+    let mut legs = payment.legs.clone();
     legs.sort_by_key(|it| (it.from, it.to));
     let mut parts = Vec::from_iter(legs.chunk_by(|a, b| (a.from, a.to) == (b.from, b.to)));
     if parts.len() > 1 {
