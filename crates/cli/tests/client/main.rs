@@ -7,6 +7,7 @@ mod details;
 mod directory;
 mod endings;
 mod events;
+mod express;
 mod failover;
 mod flood;
 mod impostor;

@@ -181,7 +181,11 @@ impl Express {
             // The block of a message's claims is nearly always late enough. Asking for the newest goes through the log.
             for height in [Some(self.client.token()), None] {
                 if lead().is_some() {
-                    let newest = Box::pin(age::time_of(&self.client, height)).await?;
+                    let newest = match Box::pin(age::time_of(&self.client, height)).await {
+                        // The floor has passed the token of an idle sender.
+                        Err(Error::TooOld) if height.is_some() => continue,
+                        newest => newest?,
+                    };
                     self.facts.lock().iter_mut().for_each(|it| it.date = it.date.max(newest));
                 }
             }

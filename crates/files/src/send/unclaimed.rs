@@ -205,7 +205,7 @@ impl Run<'_> {
                     Box::pin(self.client.sent_under(0, cursor, end.previous())).await?
                 else {
                     // Waiting for the lost block has used up the time for reading any older ones.
-                    return match is_older {
+                    return match is_older || needed_from.is_none() {
                         false => Ok(Some(Link::Unreadable)),
                         true => self.search_above_gap(sought, cursor, end, needed_from).await,
                     };
@@ -238,7 +238,8 @@ impl Run<'_> {
     }
 
     /// Reads the blocks from the last one that is lost up to `end`. One is lost at or above `gap`, and they are found by
-    /// bisection. A slow page looks like a lost block, so this fails unless it gets back to `needed_from`.
+    /// bisection. A slow page looks like a lost block, so this fails unless it gets back to any `needed_from`.
+    /// Undated CSV has none, or one lost block would stop it for good.
     async fn search_above_gap(
         &self,
         sought: &Sought<'_>,
@@ -261,8 +262,8 @@ impl Run<'_> {
             }
             if cursor.height < end { gap = cursor } else { end = start }
         }
-        let read_from = Some(age::time_of(self.client, Some(end)).await?);
-        Ok((read_from >= needed_from).then_some(Link::Unreadable))
+        let read_from = age::time_of(self.client, Some(end)).await?;
+        Ok(needed_from.is_some_and(|it| read_from >= it).then_some(Link::Unreadable))
     }
 
     fn link(&self, sought: &Sought<'_>, entry: &FeedEntry) -> Option<Link> {
