@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{module::exit, pin::Pin};
 use self::{
-    module::{Entered, HAS_KEYS, Module},
+    module::{Entered, HAS_KEYS, LOGINS, Module},
     pin::PinFile,
 };
 
@@ -232,6 +232,7 @@ impl Token {
         };
         // The tries that are left are read only now that no other process of the file can use one.
         let pin = self.pin_for(&module.get_token_info(slot).map_err(passing)?, file.as_ref())?;
+        let _logging_in = LOGINS.read();
         match session.login(UserType::User, pin.as_ref()) {
             Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
             Err(Error::Pkcs11(

@@ -25,6 +25,11 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(5);
 /// It waits so long for their calls to end.
 const RESTART_WAIT_MAX: Duration = Duration::from_millis(100);
 
+/// The process waits so long for a login before it exits.
+const LOGIN_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// Each login shares this until it has noted any refusal.
+pub(crate) static LOGINS: RwLock<()> = RwLock::new(());
 /// They are never unloaded.
 static MODULES: Mutex<Vec<&'static Module>> = Mutex::new(Vec::new());
 /// Whether a library was found initialized, by the program itself or under another name. None is restarted then.
@@ -112,6 +117,8 @@ pub fn exit(code: ExitCode) -> ExitCode {
         return code;
     }
     _ = io::stdout().flush();
+    // A login that is cut short could use a try, and leave no note of that.
+    let _no_login = LOGINS.try_write_for(LOGIN_WAIT_MAX);
     let number = (0..=u8::MAX).find(|it| ExitCode::from(*it) == code).unwrap_or(1);
     #[expect(unsafe_code, reason = "std cannot exit without the handlers")]
     // SAFETY: `_exit` has no precondition.

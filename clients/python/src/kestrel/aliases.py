@@ -8,10 +8,10 @@ or where the other way cannot claim this client's id. Rust's `Subject` makes the
 import re
 import uuid
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING
+from datetime import datetime
+from typing import TYPE_CHECKING, NamedTuple
 
 from . import errors
-from .freshness import Freshness
 from .model import (
     NOTICE_KINDS,
     Decision,
@@ -26,6 +26,7 @@ from .model import (
     Transfer,
     payment_id_of,
 )
+from .since import since_time
 
 if TYPE_CHECKING:
     from .client import Client
@@ -40,6 +41,20 @@ PAYMENT = "transaction\0"
 UUID = re.compile(r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
 
 
+class _Alias(NamedTuple):
+    """Another id of the payment that is at this position in its batch, and is sent under `own`."""
+
+    at: int
+    id: str
+    prefix: str
+    own: str | uuid.UUID
+
+    @property
+    def claim(self) -> Transfer:
+        tag = payment_id_of(self.prefix)[:13]
+        return Transfer(0, 0, 0, f"alias {uuid.UUID(str(self.own))} {tag}")
+
+
 def is_claim(recorded: Recorded) -> bool:
     """Whether it only takes its id for an instruction that is sent under another."""
     it = recorded.operation
@@ -49,47 +64,67 @@ def is_claim(recorded: Recorded) -> bool:
 
 
 def barred(
-    client: "Client", payments: Payments, send: Callable[[Payments], Results]
+    client: "Client",
+    payments: Payments,
+    since: int | datetime | None,
+    send: Callable[[Payments], Results],
 ) -> dict[int, errors.KestrelError]:
     """Why some of the payments must not be sent, by their positions."""
     listed = [
-        (at, alias, prefix)
+        _Alias(at, alias, prefix, id)
         for at, (id, operation) in enumerate(payments)
         if (prefix := _prefix(operation))
         for alias in _aliases(id, prefix)
     ]
-    is_few = len(listed) <= LOOKED_UP_MAX
-    sought, claims = list[tuple[int, str]](), list[tuple[int, str, Transfer]]()
-    for at, alias, prefix in listed:
-        id, moves_money = payments[at][0], not prefix.startswith("notice")
-        is_unclaimed = isinstance(id, NamedId) and (prefix != PAYMENT or _is_uuid(id.name))
-        if moves_money and (is_unclaimed or not is_few):
-            reference = f"alias {uuid.UUID(str(id))} {payment_id_of(prefix)[:13]}"
-            claims.append((at, alias, Transfer(0, 0, 0, reference)))
-        elif is_few:
-            sought.append((at, alias))
-
-    found = dict[int, errors.KestrelError]()
+    # A notice moves no money, so a long batch of them is not worth four claims for each UUID.
+    if len(listed) > LOOKED_UP_MAX:
+        listed = [it for it in listed if _name(it.own) or not it.prefix.startswith("notice")]
+    if not listed:
+        return {}
     try:
-        for start in range(0, len(claims), CLAIMS_PER_BATCH):
-            batch = claims[start : start + CLAIMS_PER_BATCH]
-            for (at, _, _), result in zip(batch, send([it[1:] for it in batch]), strict=True):
+        token = since_time(client, since).token if isinstance(since, datetime) else since
+        found, unclaimed = _look_up(client, listed, token)
+        for start in range(0, len(unclaimed), CLAIMS_PER_BATCH):
+            batch = unclaimed[start : start + CLAIMS_PER_BATCH]
+            for it, result in zip(batch, send([(it.id, it.claim) for it in batch]), strict=True):
                 if isinstance(result, errors.Conflict):
-                    found[at] = taken(payments[at][0])
+                    found[it.at] = taken(it.own)
                 elif isinstance(result, errors.KestrelError):
-                    found.setdefault(at, result)
-        for nth, (at, alias) in enumerate(sought):
-            if _is_retained(client, alias, "session" if nth else "linearizable"):
-                found[at] = taken(payments[at][0])
+                    found.setdefault(it.at, result)
         # The ledger answers a used id by its first use, whatever has become of its aliases.
         return {
             at: error
             for at, error in found.items()
             if not isinstance(error, errors.Conflict | errors.TooOld)
-            or not _is_retained(client, payments[at][0], "session")
+            or not _is_retained(client, payments[at][0])
         }
     except errors.KestrelError as error:
-        return {at: error for at, _, _ in listed}
+        return {it.at: error for it in listed}
+
+
+def _look_up(
+    client: "Client", listed: list[_Alias], since: int | None
+) -> tuple[dict[int, errors.KestrelError], list[_Alias]]:
+    """The conflicts that lookups show, and the aliases that must still be claimed."""
+    found, unclaimed = dict[int, errors.KestrelError](), list[_Alias]()
+    is_few = len(listed) <= LOOKED_UP_MAX
+    for nth, it in enumerate(listed):
+        try:
+            recorded = client._recorded(it.id, "session" if nth else "linearizable", since)
+        except errors.TooOld:
+            # Only the ledger's table of ids can tell.
+            recorded, needs_claim = None, True
+        else:
+            # The text of a return or a notice is unique only within its payment.
+            needs_claim = not is_few or bool(_name(it.own) and it.prefix != PAYMENT)
+        # Claims count towards the member's rate, so only a repeat looks up all of a long batch.
+        if recorded is None and not is_few and nth == 0:
+            return found, listed
+        if recorded is None and needs_claim:
+            unclaimed.append(it)
+        elif recorded and recorded.operation != it.claim:
+            found[it.at] = taken(it.own)
+    return found, unclaimed
 
 
 def taken(id: str | uuid.UUID) -> errors.Conflict:
@@ -111,26 +146,23 @@ def _prefix(operation: Operation) -> str | None:
     return None
 
 
+def _name(id: str | uuid.UUID) -> str | None:
+    """The text that the id was made from. The hash of a UUID is a new id, as for a second try."""
+    return id.name if isinstance(id, NamedId) and not UUID.fullmatch(id.name) else None
+
+
 def _aliases(id: str | uuid.UUID, prefix: str) -> list[str]:
-    if not isinstance(id, NamedId) and prefix == PAYMENT:
-        return []
-    name = id.name if isinstance(id, NamedId) else str(uuid.UUID(str(id)))
-    if not _is_uuid(name):
+    if (name := _name(id)) is not None:
         return [payment_id_of(prefix + name)]
-    parsed = uuid.UUID(name)
     if prefix == PAYMENT:
-        return [str(parsed)]
-    spellings = [name, parsed.hex, parsed.hex.upper(), str(parsed), str(parsed).upper()]
+        return []
+    own = uuid.UUID(str(id))
+    spellings = [own.hex, own.hex.upper(), str(own), str(own).upper()]
     return [payment_id_of(prefix + it) for it in dict.fromkeys(spellings)]
 
 
-def _is_uuid(name: str) -> bool:
-    return bool(UUID.fullmatch(name) and name.strip("0-"))
-
-
-def _is_retained(client: "Client", id: str | uuid.UUID, freshness: Freshness) -> bool:
+def _is_retained(client: "Client", id: str | uuid.UUID) -> bool:
     try:
-        return client._recorded(id, freshness) is not None
+        return client._recorded(id, "session") is not None
     except errors.TooOld:
-        # The payment's own `since` says whether older history matters.
         return False

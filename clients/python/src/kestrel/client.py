@@ -231,7 +231,7 @@ class Client(Reports):
         def send(some: aliases.Payments) -> aliases.Results:
             return self._pay_all(some, timeline, since) if some else []
 
-        barred = aliases.barred(self, payments, send)
+        barred = aliases.barred(self, payments, since, send)
         results = iter(send([it for at, it in enumerate(payments) if at not in barred]))
         return [barred[at] if at in barred else next(results) for at in range(len(payments))]
 
@@ -452,9 +452,11 @@ class Client(Reports):
             raise aliases.taken(payment_id)
         return own
 
-    def _recorded(self, payment_id: str | uuid.UUID, freshness: Freshness) -> Recorded | None:
+    def _recorded(
+        self, payment_id: str | uuid.UUID, freshness: Freshness, since: int | None = None
+    ) -> Recorded | None:
         found = self.find_payments(
-            payment_id, payer=self.member, freshness=freshness, with_notices=True
+            payment_id, payer=self.member, since=since, freshness=freshness, with_notices=True
         )
         # The search also gives the payment's returns and notices.
         id = str(uuid.UUID(str(payment_id)))
