@@ -1,7 +1,7 @@
 # Verdict: fails (aliases)
 """Python 0.5.0 pays a text and returns under a UUID. A connector that is still 0.4.0 is given the same instructions.
 
-docs/payment-ids.md: each way first claims the ids of the others. Control: the calls are long batches, which do claim.
+Python's short calls only look their aliases up, so nothing stops it. Control: the calls are long batches, which do claim.
 """
 
 import uuid
@@ -13,7 +13,12 @@ from ways_kit import bank, transfer
 
 office = Office(replicas=1).open()
 one, two = bank(office), bank(office, 2)
-more = lambda: [(payment_id_of(f"{uuid.uuid4()}."), Transfer(0, 0, 0)) for _ in range(40 * CONTROL)]
+
+
+def more():
+    return [(payment_id_of(f"{uuid.uuid4()}."), Transfer(0, 0, 0)) for _ in range(40 * CONTROL)]
+
+
 assert one.pay_batch([(payment_id_of("INV-1"), Transfer(101, 201, 700)), *more()])[0].settled
 Connector(office, 1, program_of("0.4.0")).send(transfer("INV-1"))
 paid = office.gained(201)

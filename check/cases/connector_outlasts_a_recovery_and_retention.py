@@ -1,8 +1,8 @@
 # Verdict under rules 9999: holds (files)
 """Two connectors keep running while a recovery loses some payments, and while the floor then passes them all.
 
-Promised: a lost payment that is sent again, with the option for that, is made once, and a kept one is never made again. A reader that has seen
-lost messages is told so, whether it follows the stream or resumes it later.
+Promised: a lost payment that is sent again, with the option for that, is made once, and a kept one is never made
+again. A reader that has seen lost messages is told so, whether it follows the stream or resumes it later.
 """
 
 import json

@@ -1,7 +1,7 @@
 # Verdict: holds (aliases)
 """This release's connector and Python send the same 50 recalls, with text ids, at the same time.
 
-docs/payment-ids.md: whichever way comes second gets a conflict. Neither claims anything here. Control: in turn.
+docs/payment-ids.md: whichever way comes second gets a conflict. Control: in turn.
 """
 
 import uuid

@@ -3,6 +3,7 @@
 import sys
 
 from files_kit import now
+from hub_kit import payment
 from kestrel import Client, KestrelError, Profile
 
 sys.excepthook = lambda *error: (sys.__excepthook__(*error), sys.exit(2))
@@ -13,8 +14,7 @@ def bank(office, member=1, deadline_s=30.0):
 
 
 def transfer(name, time=None, amount="7.00"):
-    parties = {"debtor": {"account": "101"}, "creditor": {"account": "201"}}
-    return {"type": "transfer", "id": name, "instructed": time or now(), "amount": amount, "currency": "EUR", **parties}
+    return payment("transfer", name, amount, 101, 201, instructed=time or now())
 
 
 def tried(call, *arguments, **options):
