@@ -11,19 +11,39 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [A store that lists a new object late raises an alarm of loss](backup/late-listing-raises-an-alarm.md) | open |
+| [A dead first name server shuts the command line out](clients/dead-first-name-server.md) | open |
+| [A new client waits 1.5 s for one silent replica](clients/new-client-waits-for-one-replica.md) | open |
+| [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
+| [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
+| [The loader's table has other references than the ledger](command-line/loader-changes-references.md) | open |
+| [An instant payment can settle after its time is up](connector/instant-payment-outlives-its-time.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
+| [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
+| [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | open |
+| [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
+| [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [In the simulator, an accused voter that has missed an epoch never comes back](recovery/accused-voter-misses-an-epoch.md) | open |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
+| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
+| [One decayed bit in one copy of the archive spoils an old receipt](retention/decayed-signature-spoils-an-old-receipt.md) | open |
+| [A statement is too old if the floor passes its newest block](retention/floor-passes-a-statements-end.md) | open |
+| [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | open |
+| [An observer's index of the archive stops short, and old reads fail](retention/index-of-the-archive-stops-short.md) | open |
+| [An observer does not start without the disk of its cache](retention/observer-needs-the-disk-of-its-cache.md) | open |
+| [An old payment is called too old while its observer cannot read the archive](retention/old-read-is-called-too-old.md) | open |
+| [An observer deletes its sound index of the archive](retention/sound-index-of-the-archive-is-deleted.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
@@ -34,13 +54,21 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
+| [A corrupt row in memory is given out as a balance](server/corrupt-row-is-read.md) | open |
+| [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
+| [An open stream takes about 7 KiB more than it is charged](server/open-stream-is-undercharged.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
+| [Offers of under a second make a member silent](server/short-offers-make-a-member-silent.md) | open |
+| [A large member waits over a second on its spare connection](server/spare-connection-is-cold.md) | open |
+| [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
+| [A rollback just at the end of rules 2 leaves a history that no later release can execute](upgrades/rollback-at-the-end-of-rules-2.md) | open |
+| [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
 
 ## Backup
 
@@ -59,9 +87,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A backup left out a block that an observer held](backup/backup-overlooks-observers.md) | fixed |
 | [A disk with a handover that a recovery gave up was not restored](backup/disk-with-a-given-up-handover.md) | fixed |
 | [An earlier timeline failed its audit, and the loss of its first snapshot went unnoticed](backup/earlier-timelines-first-snapshot.md) | fixed |
+| [A backup that the floor overtook could not be restored](backup/floor-overtakes-a-backup.md) | fixed |
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | fixed |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [An increment needed more than the earlier manifest](backup/increment-needs-handovers.md) | fixed |
+| [A store that lists a new object late raises an alarm of loss](backup/late-listing-raises-an-alarm.md) | open |
 | [`restore` overlooked an old disk of a newer timeline](backup/old-disks-are-compared-by-height.md) | fixed |
 | [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
@@ -70,6 +100,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
 | [A restore gave up payments that another archive held](backup/restore-overlooks-other-archives.md) | fixed |
 | [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
+| [A restore took what it had not read for empty](backup/restore-takes-unread-for-empty.md) | fixed |
 | [The restore of a disk dropped all history below a gap](backup/restored-disk-loses-history-below-a-gap.md) | fixed |
 | [A scrub failed on a sound archive that is read-only](backup/scrub-of-a-read-only-archive.md) | fixed |
 
@@ -114,6 +145,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
 | [K23: A converted logbook missed its copy after a restore](clients/converted-logbook-after-a-restore.md) | fixed |
+| [K12: Two copies of a logbook were both told of one command](clients/copies-of-a-logbook-share-a-command.md) | fixed |
+| [A dead first name server shuts the command line out](clients/dead-first-name-server.md) | open |
 | [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
 | [After a recovery, the logbook of a daily key had sound commands forbidden](clients/filler-forbids-a-daily-key.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
@@ -122,6 +155,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook with over 1,024 ranges never paid again](clients/logbook-with-many-gaps-stops.md) | fixed |
 | [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
 | [K23: A logbook took its copy's command, or a retirement, for its own answer](clients/logbook-wrote-names-before-its-check.md) | fixed |
+| [A payment that had waited too long was told to check its clock](clients/long-wait-blames-the-clock.md) | fixed |
 | [An old name that a recovery had lost was told of another name's payment](clients/lost-old-name-is-told-of-another-payment.md) | fixed |
 | [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
@@ -129,12 +163,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The minimal client missed later voters that have moved](clients/minimal-client-and-moved-voters.md) | fixed |
 | [The minimal client never found new voters](clients/minimal-client-misses-new-voters.md) | fixed |
 | [A mistimed call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
+| [A new client waits 1.5 s for one silent replica](clients/new-client-waits-for-one-replica.md) | open |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
 | [Members' moves prolonged an overload](clients/overloads-that-drain-too-slowly.md) | fixed |
+| [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
 | [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
+| [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | open |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
+| [Python's first check of aliases had gaps, and barred sound payments](clients/python-aliases.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
 | [One bad command failed its neighbours in Python's logbook](clients/python-logbook-and-a-bad-command.md) | fixed |
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
@@ -149,9 +187,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
 | [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
+| [A stale PIN locked the token](clients/stale-pin.md) | fixed |
 | [A member stayed at a far gateway, on a third replica's stale word](clients/stale-word-of-a-third-replica.md) | fixed |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
+| [A command with a key in a token crashed as it ended](clients/token-crash-at-exit.md) | fixed |
+| [One absent token crashed the key of another](clients/token-finalized-under-another-key.md) | fixed |
+| [The manual's command for a key in an HSM failed, and so did a YubiHSM](clients/token-set-up.md) | fixed |
 | [A client kept two spares beside a gateway that was nearly the best](clients/two-spares-beside-a-gateway-that-is-nearly-best.md) | fixed |
 
 ## Command line
@@ -185,6 +227,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A hung `member keys add` deleted a key that was in force](command-line/hung-addition-deletes-a-key.md) | fixed |
 | [An issue that paid was said to move no money](command-line/issue-is-said-to-move-no-money.md) | fixed |
 | [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
+| [The loader's table has other references than the ledger](command-line/loader-changes-references.md) | open |
 | [A roster command erased the new addresses of voters](command-line/moved-voters-lose-their-addresses.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
@@ -206,6 +249,48 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [After a restore, the repeat of an unanswered command paid again](command-line/unanswered-command-after-a-restore.md) | fixed |
 | [A failed wait for a growth left an order's revocations unlisted](command-line/unstored-growth-hides-a-revocation.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
+
+## Connector
+
+| Bug | Status |
+|---|---|
+| [An accepted offer was called never paid at the floor](connector/accepted-offer-at-the-floor.md) | fixed |
+| [The cursor that an error advised booked a block twice](connector/advised-cursor.md) | fixed |
+| [The payee was shown another IBAN than the payer wrote](connector/another-iban.md) | fixed |
+| [Past retention, an answer reached another bank's payment](connector/answer-past-retention.md) | fixed |
+| [An answer that repeated its offer was refused](connector/answer-that-repeats-its-offer.md) | fixed |
+| [A blank scheme sent a return to another bank's payment](connector/blank-scheme.md) | fixed |
+| [A name with a ring broke an event](connector/charset-of-the-stream.md) | fixed |
+| [A reader from `now` skipped payments](connector/cursor-now.md) | fixed |
+| [A cursor within a lost place was accepted](connector/cursor-within-a-place.md) | fixed |
+| [A message's date of settlement is taken to be a day in UTC](connector/dates-of-messages-are-in-utc.md) | fixed |
+| [A second connector called an ended offer open](connector/ended-offer-called-open.md) | fixed |
+| [A payment with a fee leg could not be returned](connector/fee-leg.md) | fixed |
+| [The first array after a restart ran out of time](connector/first-array-after-a-restart.md) | fixed |
+| [An instant payment can settle after its time is up](connector/instant-payment-outlives-its-time.md) | partly fixed |
+| [An offer that is refused as late has no end in the stream](connector/late-offer-has-no-end-in-the-stream.md) | fixed |
+| [A return did not name its payment as its reader knew it](connector/names-of-a-returned-payment.md) | fixed |
+| [A repeated recall was too old once its payment was](connector/notice-outlives-its-payment.md) | fixed |
+| [Notices about an offer stopped its payee's stream](connector/notices-stop-a-stream.md) | fixed |
+| [A NUL in a reference stopped the payee's hub](connector/nul-in-a-reference.md) | fixed |
+| [One wrong instruction stops a whole array](connector/one-wrong-instruction-stops-an-array.md) | fixed |
+| [A bank's own transfer came in and never went out](connector/own-transfer.md) | fixed |
+| [A padded TxId had another offer accepted](connector/padded-transaction-id.md) | fixed |
+| [A payment with no id was returned as another bank's](connector/payment-with-no-id.md) | fixed |
+| [A payroll to many accounts stopped its payee's stream](connector/payroll-to-many-accounts.md) | fixed |
+| [A standard reader never came back after an outage](connector/reader-gives-up.md) | fixed |
+| [A reader that took nothing was never closed](connector/reader-that-takes-nothing.md) | fixed |
+| [A repeat missed a copy that an earlier command had just paid](connector/repeat-after-a-prompt-copy.md) | fixed |
+| [Thousands of repeated offers never got an answer](connector/repeats-advance-in-step.md) | fixed |
+| [After a restart, instant payments expired behind a batch](connector/restart-behind-a-batch.md) | fixed |
+| [A return under its payment's id barred every recall](connector/return-bars-a-recall.md) | fixed |
+| [A second connector refused the answer to an offer](connector/second-connector-misses-an-offer.md) | fixed |
+| [A settled return was called not found](connector/settled-return-not-found.md) | fixed |
+| [A stop left messages unanswered](connector/stop-leaves-messages.md) | fixed |
+| [Offers expired unread behind nginx](connector/stream-behind-a-proxy.md) | fixed |
+| [A payment's names, texts and reasons change on their way through the connector](connector/texts-change-on-their-way.md) | fixed |
+| [New instructions were called too old after the floor had risen](connector/too-old-after-the-floor-rises.md) | fixed |
+| [A payment that was never sent was called settled](connector/unsent-payment-called-settled.md) | fixed |
 
 ## Consensus
 
@@ -253,6 +338,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
+| [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | open |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | fixed |
@@ -261,6 +347,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 | [On a thin link, a catch-up waited long for a source that had died](consensus/pull-waits-for-a-dead-source.md) | fixed |
 | [A follower counted an outage twice, and ignored an honest leader](consensus/replaced-block-counts-an-outage-twice.md) | fixed |
+| [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
 | [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [A restored leader with a rival of a closing block never catches up](consensus/rival-of-a-closing-block.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
@@ -330,7 +417,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [A redated file was paid out of order](files/redated-file-is-paid-out-of-order.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
+| [The connector and `file send` paid, after a recovery, what was refused before it](files/refusal-lost-in-a-recovery.md) | fixed |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | fixed |
+| [A renamed pain.001 without its first payer's rows was paid again](files/renamed-copy-of-later-payers.md) | fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | fixed |
 | [A report rejected a row that was paid](files/renumbered-paid-row-is-rejected.md) | fixed |
@@ -341,6 +430,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
 | [A return that named its bank in RtrChain went to another](files/return-chain.md) | fixed |
+| [One return was made by the connector, and again by a command or in another spelling](files/return-in-two-ways.md) | fixed |
 | [A settled return was rejected once its payment was past retention](files/return-outlives-its-payment.md) | fixed |
 | [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
 | [A repeated return within one bank was refused](files/return-within-a-bank.md) | fixed |
@@ -356,6 +446,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Three sound files were refused](files/sound-files-refused.md) | fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | open |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
@@ -369,9 +460,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
 | [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
+| [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
+| [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | partly fixed |
 | [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | fixed |
+| [A message of attributes blocked the connector for minutes](files/xml-takes-quadratic-time.md) | fixed |
 
 ## Recovery
 
@@ -418,7 +512,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | fixed |
+| [A sound clock's drift passed for lost time](recovery/drift-passes-for-lost-time.md) | fixed |
 | [`recover` called a later voter's empty disk sound](recovery/empty-later-voter-is-called-sound.md) | fixed |
+| [A replica that was shown a forgotten vote took a vouch](recovery/forgotten-vote-takes-a-vouch.md) | fixed |
 | [A gateway in doubt keeps its members waiting](recovery/gateway-in-doubt-keeps-its-members.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | fixed |
@@ -466,10 +562,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A revocation whose answer was lost was never listed](recovery/revocation-without-an-answer.md) | fixed |
 | [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
 | [A revoked approver counted for a restore](recovery/revoked-approver-restores.md) | fixed |
+| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A sound replica restarts after one peer's restore and the other's reboot](recovery/sound-replica-restarts-beside-a-restored-one.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
+| [Two restored machines bore each other out, and lost a payment](recovery/two-restored-machines.md) | fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 
 ## Retention
@@ -520,23 +618,32 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [An observer never made its damaged index of the archive again](retention/damaged-outline-stays-damaged.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
+| [One decayed bit in one copy of the archive spoils an old receipt](retention/decayed-signature-spoils-an-old-receipt.md) | open |
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | fixed |
+| [A statement is too old if the floor passes its newest block](retention/floor-passes-a-statements-end.md) | open |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
+| [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | open |
 | [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
+| [An observer's index of the archive stops short, and old reads fail](retention/index-of-the-archive-stops-short.md) | open |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [K48: One lost block stopped every plain transfer](retention/lost-block-stops-plain-transfers.md) | fixed |
+| [A new id was too old if the floor rose during its search](retention/new-id-is-too-old-while-the-floor-rises.md) | fixed |
 | [The record of a recovery hid archived payments that it had kept](retention/new-timeline-hides-kept-blocks.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | fixed |
+| [An observer does not start without the disk of its cache](retention/observer-needs-the-disk-of-its-cache.md) | open |
 | [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
+| [An old payment is called too old while its observer cannot read the archive](retention/old-read-is-called-too-old.md) | open |
+| [An old statement from a sound bucket was called too old](retention/old-statement-outlasts-its-attempt.md) | fixed |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
 | [The kept half of a pack that a recovery had cut was miscounted](retention/pack-that-a-recovery-cut.md) | fixed |
 | [A reader never opened a busy archive](retention/reader-chases-the-archiver.md) | fixed |
+| [K5: A gateway that was copying its history paid a retained id again](retention/rebuilt-gateway-believes-a-later-since.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
@@ -554,6 +661,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A payment that a restore lost could not be sent again with its `since`](retention/since-of-a-lost-block.md) | fixed |
 | [A day that was never closed was called too old](retention/skipped-day-is-too-old.md) | fixed |
 | [A snapshot that was put back stayed lost](retention/snapshot-put-back-stays-lost.md) | fixed |
+| [An observer deletes its sound index of the archive](retention/sound-index-of-the-archive-is-deleted.md) | open |
 | [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
 | [A statement that ended just below the floor was empty](retention/statement-ends-just-below-the-floor.md) | fixed |
 | [A statement with no start was too old while the floor rose](retention/statement-while-the-floor-rises.md) | fixed |
@@ -561,6 +669,21 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An acceptance that was too old paid after a failover](retention/too-old-acceptance-pays.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 | [An archive without a snapshot was called healthy](retention/vanished-snapshot-goes-unnoticed.md) | fixed |
+
+## Rules
+
+| Bug | Status |
+|---|---|
+| [A change of model in the closing block wiped the day's debts](rules/change-of-model-in-the-closing-block.md) | fixed |
+| [A change to net overlooked a withdrawn credit behind an overdraft](rules/change-to-net-overlooks-a-shortfall.md) | fixed |
+| [A change to prefunded forgot the debt of a credit that was paid out](rules/change-to-prefunded-forgets-a-debt.md) | fixed |
+| [A close overtook the record of a payout](rules/close-overtakes-a-record.md) | fixed |
+| [One member's expiries kept another's money reserved](rules/expiries-wait-behind-another-member.md) | fixed |
+| [K4: A credit was settled and withdrawn too, in a currency with no model](rules/no-model-pays-twice.md) | fixed |
+| [The operator's feed asked it to pay out its own settlement](rules/operator-is-asked-to-pay-its-own-settlement.md) | fixed |
+| [A prefunded close freed no cap beside an unlimited overdraft](rules/prefunded-close-needs-room.md) | fixed |
+| [The remedy for a currency with no model invited a second payout](rules/remedy-invites-a-second-payout.md) | fixed |
+| [A credit that backed a reservation was paid out](rules/reserved-credit-is-paid-out.md) | fixed |
 
 ## Security
 
@@ -605,11 +728,14 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
 | [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
+| [One refused call stopped every replica](security/refused-call-stops-every-replica.md) | fixed |
 | [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
+| [A revoked key's search found later payments](security/revoked-key-finds-later-payments.md) | fixed |
 | [A revoked key read at a machine that had been suspended](security/revoked-key-outlives-a-suspension.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
+| [Unread refusals held five times a member's memory budget](security/unread-refusals-pass-the-budget.md) | fixed |
 
 ## Server
 
@@ -638,21 +764,38 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An acceptance overtook its own waiting offer](server/acceptance-overtakes-its-offer.md) | fixed |
 | [A blackout that reset one clock to 1970 stalled all seven](server/clock-of-1970.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
+| [A corrupt row in memory is given out as a balance](server/corrupt-row-is-read.md) | open |
 | [K39: A day's sums of payments wrapped around](server/days-sum-wraps.md) | fixed |
 | [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | fixed |
+| [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
+| [A crowd's large batches shut light members out](server/large-batches-shut-light-members-out.md) | fixed |
+| [A payee that had fallen behind never caught up](server/late-payee-never-catches-up.md) | fixed |
+| [An event of a live feed could wait a second](server/live-event-waits-for-the-next-page.md) | fixed |
 | [Later requests overtook one that was mistimed, or held back under a retired client](server/mistimed-request-is-overtaken.md) | fixed |
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
+| [One payment's notices made a shared read take seconds](server/notices-multiply-a-shared-read.md) | fixed |
 | [One wrong clock judged the close of a day](server/one-clock-judges-a-close.md) | fixed |
+| [One member held a lane for a fifth of a second](server/one-member-holds-the-lane.md) | fixed |
+| [An open stream takes about 7 KiB more than it is charged](server/open-stream-is-undercharged.md) | open |
+| [A sound payment was invalid while the date was in doubt](server/payment-is-invalid-while-the-date-is-in-doubt.md) | fixed |
 | [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |
 | [A POST passed over a timeline in its query](server/query-of-a-post.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
+| [The recalls of a large file got no answer](server/recalls-of-a-large-file-get-no-answer.md) | fixed |
+| [A batch with a recent `since` was refused within its credit](server/recent-since-is-refused-for-load.md) | fixed |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
 | [No feed showed that the operator had released a hold](server/released-hold-is-in-no-feed.md) | fixed |
 | [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
+| [Repeats after a stall took minutes, and shut other members out](server/repeats-after-a-stall-take-minutes.md) | fixed |
+| [Feeds that resumed together, or two old statements, stopped every read of the history](server/resumed-feeds-stop-every-read.md) | fixed |
 | [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
 | [The second ordering of a batch hid the first, or reversed it](server/second-ordering-hides-the-first.md) | fixed |
+| [Offers of under a second make a member silent](server/short-offers-make-a-member-silent.md) | open |
 | [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | fixed |
+| [A large member waits over a second on its spare connection](server/spare-connection-is-cold.md) | open |
+| [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
+| [A stream stayed charged for its largest message](server/stream-is-charged-for-an-old-message.md) | fixed |
 | [K60: Withdrawals and settlements used a currency up for good](server/supply-is-used-up.md) | fixed |
 
 ## Storage
@@ -672,9 +815,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
+| [A lost timeline's file entered a closed volume](storage/lost-timeline-in-a-closed-volume.md) | fixed |
+| [A merge filled the reserve, and stopped every replica](storage/merge-fills-the-reserve.md) | fixed |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
+| [A start loaded all ids into memory, or opened every segment](storage/start-loads-all-ids.md) | fixed |
 | [An undated first block made the disk seem to last far longer](storage/undated-first-block-hides-growth.md) | fixed |
 
 ## Tests
@@ -706,6 +852,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 | [A case assumed that packs are written in order](tests/case-assumed-an-order-of-packs.md) | fixed |
 | [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
+| [K38: the newest parsers had no fuzz target](tests/new-parsers-had-no-fuzz-target.md) | fixed |
 | [The outside check called a batch reordered when one request had been decided before](tests/rival-that-is-a-copy.md) | fixed |
 | [The case of a slow uplink needs its whole load in the first five seconds](tests/slow-uplink-case-needs-its-load-at-once.md) | fixed |
 | [A test read the status twice, and expected the same answer](tests/status-read-twice.md) | fixed |
@@ -741,4 +888,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [No program of 0.2.0 could close a day ahead of UTC](upgrades/previous-release-cannot-close-early.md) | fixed |
 | [A repeated migration forgot that the disk was current](upgrades/repeated-migration-forgets-a-current-disk.md) | fixed |
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
+| [A rollback just at the end of rules 2 leaves a history that no later release can execute](upgrades/rollback-at-the-end-of-rules-2.md) | open |
 | [New rules started under new voters that lacked them](upgrades/rules-start-under-new-voters.md) | fixed |
+| [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |

@@ -10,6 +10,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 |---|---|
 | [A million offers and acceptances a second](a-million-offers.md) | Feeds are read from blocks that are grouped by member, in turns and in columns. A spent budget drops the oldest filter of ids, and `since` bounds the search. |
 | [One admission layer](admission.md) | One record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused. |
+| [One instruction, several ids](aliases.md) | Each way in keeps its released id, and first claims the ids that the other ways would derive. The libraries look them up where they can. |
 | [A growth is announced before it happens](announced-growth.md) | Under rules 4 the roster first lists a growth's newcomers as candidates. A voter that has stored that list answers no roll call until each candidate has said that it knows of no later epoch. |
 | [The archive and the archiver](archive.md) | One process outside the replicas executes each block again, stores it in immutable objects that are named by their hashes, and raises the floor only after reading enough copies. |
 | [The leader of a bare majority asks for the date](asking-the-date.md) | A batch of such a leader's own gateway waits until its peers have told the date, and a busy gateway among distant sites waits only for the nearest. Placement and members' choice of gateway count that round trip. |
@@ -36,7 +37,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Details for the payee](details.md) | Details are an opaque wrapper in the payment's block. Their hash goes into the request's stamp and seal, so no salt is sent or stored, and a receipt keeps the form that release 0.3.0 verifies. |
 | [The directory, and presence](directory.md) | A member's row has a BIC and two flags, and a payment that a flag stops is refused as `unknown_payee`. Replicas notice a silent payee from final events alone, and the cluster's health does not change for it. |
-| [One rule of doubt for restored machines](doubt.md) | A replica counts in nothing while a peer's reading shows that it has lost time, and counts no peer that lacks such a reading until a witness or the wall clocks bear it out. Peers also keep the heartbeats and the vote that would expose it. |
 | [Between a member and its gateway](edge.md) | One thread serves members, and the gateway tells them when to batch. |
 | [Holds in elapsed time, and a date that follows a majority](elapsed-time.md) | Holds age by a lower bound on elapsed time that uses no wall clock. The date follows clocks on which a majority agrees, and jumps by over a day only once the operator confirms it. |
 | [The end of rules 2](end-of-rules-2.md) | A block of rules 2 that shows every voter on 0.4.0 or later starts rules 3, with no request. Code that served only programs of 0.1.0 and 0.2.0 is deleted, and their indexes are made again once. |
@@ -54,6 +54,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [An id is new only if the ledger can show it](ids-new-only-if-shown.md) | A number no longer exempts an id from naming `since`. After a recovery, a plain height counts as at most the last that was kept, and a time reaches the gateway as a time. |
 | [Snapshots that cost by what changed](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |
+| [Instructions from before a recovery](instructions-from-before-a-recovery.md) | The connector and `file send` pay no unrecorded instruction that is older than the last recovery, until its sender names that recovery. |
 | [Keeping signed blocks when a snapshot replaces the log](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
 | [A state digest without trees](keyed-sums.md) | Every header holds a keyed XOR of all rows, a background sweep seals the state, and a later header certifies the seal. A balance is proven only when a query in the log asks for it. |
 | [Keys in PKCS#11 tokens](keys-in-tokens.md) | The client signs through one trait. A key that may block signs on a thread of its own, one batch at a time, and a key's file says where in which token it is. |
@@ -64,6 +65,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A benchmark that can show the targets](lean-benchmark.md) | Most members run the client's protocol straight on their sockets, all answers go to one audit that forgets what it has judged, and `--one-site` presigns the other sites' batches. The generator misses its target of 4 cores. |
 | [Executing the national load](lean-execution.md) | The streaming executor stays. Each of its largest costs was cut in turn with no change of any result, and most of the gain came from signatures and their hashes, not from the rules. |
 | [Leaving a starved gateway, and finding the best with few handshakes](leaving-and-finding-gateways.md) | A starved gateway says so and its peers report it, unless they lag too. An idle client dials one replica and rules most others out by their round trips. A crowd that loses a replica makes only the handshakes that are due. |
+| [Three limits of files that stay](limits-of-files.md) | A renewed date past retention, equal rows under a new name, and details before rules 4 were examined again. The options were judged by the code and its tests, and none was built. |
 | [Links between replicas, and the operator's way in](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
 | [Our own log, plainly appended to](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
 | [Logbooks on payment ids](logbooks-on-ids.md) | Each name is sent with a number and an id, and the ledger keeps a checksum of the ids for each range of numbers. That replaces claims, bindings, marks, pledges and stars. |
@@ -71,12 +73,14 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Copies that were lost in a short partition](lost-copies.md) | A gateway that has heard no majority forgets who holds its copies. Otherwise a new leader counts on copies that never arrived, and a backlog drains at a quarter of the usual rate. |
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Bounding the times of a leader that lies](lying-leader.md) | While a majority of the clocks agree, voters refuse blocks whose date or elapsed time has run over 90 s ahead of them, and no peer's report counts for more than they allow. |
+| [A majority of witnesses](majority-of-witnesses.md) | A replica believes a rebooted peer's reading of its clock, and takes a new boot date, only once a majority has borne that clock out. The boot date allows for drift, but not for time spent in doubt. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
 | [Lanes, groups of signatures, and a framer beside `h2`](member-lanes.md) | Each member's connection keeps to one thread, signatures are checked in groups, and most messages of `Submit` and `Feed` bypass `h2`, which still keeps the send windows. |
 | [Limits of each member's own](member-limits.md) | No shared pools; spans of clients are retired; every gateway charges every final block to a token bucket. |
 | [Migrating a ledger of 0.1.0](migration.md) | One plan, made from a majority's logs by frozen rules, adds one block and gives every replica the state after it as a new genesis. |
 | [Checking the protocol exhaustively](model-check.md) | A small model in stateright, in which each bug must be found within the bounds that the protocol passes. |
 | [A file's name stands for one list of rows](names-of-files.md) | Every file has a name, which a claim binds to its rows. Any change but added rows sends nothing, and files are never compared with each other. |
+| [Naming a payment](naming-a-payment.md) | One lookup finds a payment by its payer and id. A message carries only the names that lead back to its payment, and the reader's own connector supplies those of an earlier one. |
 | [What one member can do to the others](neighbours.md) | A block releases 256 expired holds of each member, whose requests wait for the rest. A member has 16 reads at a time in front of the blocks. |
 | [Headers carry no accumulator](no-accumulator.md) | The chain of headers up to the next certificate, and no accumulator. |
 | [Notices](notices.md) | A notice takes the same evidence as a return, so only a payment's two members can send one about it. Its event fits the existing row, and the API gives notices and closes in lists of their own, to readers that ask. |
@@ -93,15 +97,16 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |
 | [The speed of reads](reads.md) | Feeds, statements and searches skim a stored block, and decode only their own requests. A block's receipts share one tree, and a Python logbook sends up to sixteen batches after one check. |
 | [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |
-| [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Replaying the log at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |
+| [Resolving by block](resolving-by-block.md) | Every lookup in the history is filed under the next page or block that it needs, and one read serves all that wait for it. A block that details have made large has a directory, so only its wanted pages are read. |
 | [Restarts that do not slow with age](restarts-at-any-age.md) | Segments lie in volumes of a thousand, and a start reads one file of heads for each. The index of ids loads on all cores. A replica with 6.5 billion ids serves 3 to 4 s after a kill. |
 | [Returns, stated currencies and identified funding](returns.md) | A return is a signed transfer that names its payment. The gateway attaches that payment's amount and date from its history, and the ledger keeps a row only for payments that were returned, for 90 days. |
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
 | [The roster, and changing the voters](roster.md) | The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 113 to 203 ms, also with three of seven dead. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |
 | [One send interval, and a backoff that settles](send-interval.md) | The interval is a planned part, bounded by the gateway's floor, plus a backoff that follows the leader's standing queue and holds what worked. The Rust client counts it from a message's first request. |
-| [Settlement models](settlement-models.md) | Under rules 4 a currency is prefunded or net. A prefunded one has no settlements, and a net settlement moves the balance. The clearing guide had mixed the two, and so paid a payee twice. |
+| [Invariants in place of cases for settlement](settlement-invariants.md) | Under rules 5 a close, a reservation and a change of model check what must be true of the state, and no longer look for known bad histories. Each refusal comes before the central bank pays. |
+| [Each member's share of a gateway](shares-of-a-gateway.md) | A gateway's memory and its readers of the history are each shared by weighted fair queueing. Light members have a reserve, and a read ends by its cost. |
 | [Short blocks under any load](short-blocks.md) | A block holds 4 ms of execution, and a file leaves room in its gateway's window. That cut the others' p99 during a file from about 172 to 138 ms. The ceiling, the step and the peak's CPU time did not clearly improve, and a backlog can drain too slowly. |
 | [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
 | [Spending the near sites' spare time, and what still binds](spare-time.md) | Near gateways batch more under heavy load, a sweep looks twice, and votes are checked from tables. A step to a million a second then had a p99 of 148 to 149 ms on a calm, warm machine, against 153 to 155. The peak's three targets, the file's, the flood's and four million a second are still missed. |
@@ -132,6 +137,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A client protocol that a bank can implement](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. It was partly replaced by [a required core](contract.md), which makes most of the rules optional. |
 | [Copying history from several peers](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. It was partly replaced by [one-floor](one-floor.md). |
 | [A crowd under overload](crowds.md) | The send interval follows the queue up to 500 ms, a crowded gateway announces longer pauses between keep-alives, and near gateways spend their spare time on fewer signatures. It was partly replaced by [one send interval](send-interval.md), which has another backoff. |
+| [One rule of doubt for restored machines](doubt.md) | A replica counts in nothing while a peer's reading shows that it has lost time, and counts no peer that lacks such a reading until a witness or the wall clocks bear it out. Peers also keep the heartbeats and the vote that would expose it. It was partly replaced by [a majority of witnesses](majority-of-witnesses.md). |
 | [Execution and its roofline](execution-roofline.md) | With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly. It was partly replaced by [executing the national load](lean-execution.md), which changed the prefetching and brought a direct decoder back. |
 | [Which executor](executors.md) | One thread applies the rules in order while others decode and hash. It beat optimistic and scheduled execution. It was partly replaced by [the streaming executor](streaming-executor.md). One thread still applies the rules in order. |
 | [Payment files](files.md) | `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine. It was partly replaced by [claims](claims-of-files.md), [names](names-of-files.md) and [totals](totals-of-files.md) of files. |
@@ -143,7 +149,9 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. It was partly replaced by [parity](parity.md). |
 | [Payment ids](payment-ids.md) | The ledger remembers a minute of ids in a queue, and a gateway searches Bloom filters and an index for the older ones. Execution checks that the two cover every height. It was partly replaced by [a million offers](a-million-offers.md), which changed what a spent budget does. |
 | [One meaning, two transports](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. It was partly replaced by [budgets](budgets.md), which took the place of its limits on connections and calls. |
+| [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. It was partly replaced by [resolving by block](resolving-by-block.md). |
 | [How a replica notices that its memory has gone back](restored-memory.md) | A gateway recognises a batch by its bytes. Peers greet a replica with what they remember of its heartbeats and its clock, and a process that has forgotten either restarts by itself as untrusted. It was partly replaced by [one rule of doubt](doubt.md). |
+| [Settlement models](settlement-models.md) | Under rules 4 a currency is prefunded or net. A prefunded one has no settlements, and a net settlement moves the balance. The clearing guide had mixed the two, and so paid a payee twice. It was partly replaced by [the invariants of rules 5](settlement-invariants.md). |
 | [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. It was partly replaced by [key tables](key-tables.md), which changed the verifier and its costs. |
 | [Snapshots: when, how fast, and from whom](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. It was partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often. |
 | [The state digest, and how the final state is read beneath speculation](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. It was partly replaced by [keyed sums](keyed-sums.md). |

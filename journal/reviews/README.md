@@ -33,6 +33,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A review of the links' windows and four other fixes](review-of-link-windows.md).
 - [A review of restored memory, elapsed time and the date](review-of-memory-and-time.md).
 - [A review of the first repairs](review-of-repairs.md).
+- [Review of resolving by block, and of the fix for K5](review-of-resolving-by-block.md). No wrong answer in 800,000 repeats. One member could hold up the others' lookups, which is fixed.
 - [A review of retention by age](review-of-retention-by-age.md).
 - [Review of returns, funding and the close](review-of-returns-and-the-close.md). Nothing lost or doubled money. One mistyped date could bar a day's close, a gap hid the days above it, and two named seeds no longer guard their bugs.
 - [A review of seals, balance proofs and coming back](review-of-seals.md).
@@ -50,7 +51,9 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [The second check of the promises of release 0.2.0](second-check-of-release-0-2.md). No promise was broken in four runs under faults, with ids, offers, observers, spreading and signatures. The judge could crash on a false record, and lacked tests of its new rules.
 - [Second review of payment ids and offers](second-review-of-ids-and-offers.md). The [first review's](review-of-ids-and-offers.md) fixes held. Three wrong answers remained, at the edge of retention and in `since`.
 - [A second review of the fixes to retention, backups and starts](second-review-of-store-fixes.md).
+- [A review of settlement under rules 5](settlement-under-rules-5.md). An independent test of [the invariants](../decisions/settlement-invariants.md) on real processes found three faults and one misleading message. All are fixed.
 - [A seventh review of recovery](seventh-recovery-review.md). The old cluster's history could replace a restored cluster's own, and a power cut could strand blocks. A start now checks every file first, and continues its log from the history.
+- [An attack on the client port's fixes and the shares of a gateway](shares-of-a-gateway.md). No crash, gap or starvation. One lead is partly fixed, one is a cost, and one is open.
 - [A sixth review of recovery](sixth-recovery-review.md). Files of a later timeline that was given up still spread, and the runbook for a restore has gaps.
 - [Review of skimmed blocks, shared receipt trees and the Python logbook's rounds](skims-and-logbook-rounds.md). Skims and excerpts held. Sending several batches for each check had brought two defects into Python's logbook: a repeated name could be both refused and paid, and a rate limit left many names unknown.
 - [A reading of the smaller limits of security](smaller-limits-of-security.md). Of seven listed limits, one did not show and one is narrowed by rules 3. The others stay.

@@ -11,6 +11,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: the review of T6's test](T6-members-reads.md).
 - [A repeat's earlier place within a batch](a-repeat-within-a-batch.md).
 - [Lists that an answer leaves out, in Java](absent-lists-in-java.md). The check that a generated client keeps all of every answer now lets `notices` and `closes` come back as empty lists where the answer had neither. An independent check found it as strict as before.
+- [Tests changed for instructions from before a recovery](after-a-recovery.md).
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [Tests that the announced growth changed](announced-growth.md).
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
@@ -52,10 +53,12 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The outside check names the timeline when it reads the log](log-pages-name-their-timeline.md).
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
 - [The archive's name is removed five times](lost-name-is-removed-five-times.md).
+- [Tests changed for a majority of witnesses, and for lost voters](majority-of-witnesses-and-lost-voters.md).
 - [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 - [The outside check no longer accepts `invalid` for a mistimed transfer](mistimed-is-not-invalid.md). The outside check now holds every `INVALID_ARGUMENT` to its promise, and expects the rest of a batch to be mistimed under rules 3.
 - [One claim in `claims_never_change` has another name](name-of-an-id-claim.md).
 - [Tests that changed with the names and totals of files](names-and-totals-of-files.md). Cases of files now name CSV and state its total. Those that expected an edit to be paid expect a refusal, and then follow its advice.
+- [Tests changed for the names of payments](names-of-payments.md).
 - [Tests that relied on a logbook writing a name at once](names-written-after-the-check.md). A logbook now writes a new name only after its check, so tests that need the name in the file write it explicitly.
 - [Tests changed now that observers count as holders of blocks](observers-ways-out.md).
 - [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
@@ -72,6 +75,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [A rebuilt replica takes the operator's copy](rebuilt-replica-takes-the-operators-copy.md).
 - [Recoveries name what they give up](recoveries-name-their-losses.md).
 - [Tests that changed when renaming stopped changing ids](renamed-messages.md). One case expected a renamed message to pay rows whose ids were in use. It now expects a refusal.
+- [Tests changed for resolving by block, and for K5](resolving-by-block.md).
 - [The restart that a storm excuses](restarts-in-a-storm.md).
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
@@ -83,6 +87,8 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
 - [Fault seed 10809 is expected to fail](seed-10809.md).
+- [Tests changed for settlement and expiries under rules 5](settlement-under-rules-5.md).
+- [Tests changed for the shares of a gateway, and for the port's fuzz target](shares-of-a-gateway.md).
 - [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
 - [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
 - [Changed tests: the simulator](simulator.md).
