@@ -1,7 +1,8 @@
 # Verdict: fails (aliases)
 """Python 0.5.0 pays a text and returns under a UUID. A connector that is still 0.4.0 is given the same instructions.
 
-Python's short calls only look their aliases up, so nothing stops it. Control: the calls are long batches, which do claim.
+Python's short calls only look their aliases up, so nothing stops it.
+Control: the calls are long batches, which do claim.
 """
 
 import uuid

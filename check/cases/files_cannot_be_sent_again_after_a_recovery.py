@@ -7,6 +7,7 @@ An accepted offer is reported as pending, paid rows as unknown, and the new row 
 no recovery.
 """
 
+import re
 import shutil
 
 from files_kit import CONTROL, Office, interbank, now, pacs_002, pacs_008, redated, tag, verdict
@@ -30,7 +31,14 @@ wages, named = "from,to,amount\n102,202,10.00\n102,202,20.00\n", f"--message-id 
 office.sent("wages.csv", wages, 1, f"{named} --count 2 --total 30.00")
 runs = [office.send("wages.csv", wages + "102,202,40.00\n", 1, f"{named} --count 3 --total 70.00")[0] for _ in range(3)]
 paid = office.gained(202)
+
+bonus = "from,to,amount\n103,203,1.00\n"
+option = ["--" + it for it in re.findall(r"after-recovery=\d+", office.send("bonus.csv", bonus, 1, "--message-id b")[1])]
+undated = " ".join(["--message-id b", *option[:1]])
+office.sent("bonus.csv", bonus, 1, undated)
+runs += [office.send("bonus.csv", bonus + "103,203,2.00\n", 1, undated)[0] for _ in range(3)]
+paid += office.gained(203)
 verdict(
     any(reports) and f"repeats of a pacs.008 whose offer was accepted exit with {reports}",
-    (any(runs) or paid != 7_000) and f"runs of a payroll with a new row exit with {runs}, and have paid {paid} of 7000",
+    (any(runs) or paid != 7_300) and f"runs of a payroll with a new row exit with {runs}, and have paid {paid} of 7300",
 )

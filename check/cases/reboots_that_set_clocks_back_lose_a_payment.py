@@ -46,7 +46,8 @@ def is_ready_or_vouched_for(i):
 
 
 # The three that stayed up need vouches too, since they cannot rule out that they were restored together.
-until("true vouches", lambda: all([is_ready_or_vouched_for(i) for i in (4, 5, 6, 0, 1, 2)]), seconds=180)
+waiting = (4, 5, 6) if IS_CONTROL else (4, 5, 6, 0, 1, 2)
+until("true vouches", lambda: all([is_ready_or_vouched_for(i) for i in waiting]), seconds=180)
 
 site.stop(4, 5, 6)
 site.stop(0, 1, 2)

@@ -14,6 +14,7 @@ RESTARTS = "ERROR the replica restarts: this machine was paused or restored from
 NO_WITNESS = RESTARTS.format(
     "too few peers in touch have an earlier reading of its clock, and by the wall clocks it may have lost time"
 )
+OF_0_4 = NO_WITNESS.replace("too few peers in touch have", "no peer in touch has")
 VOUCHED = "ERROR the replica restarts: the operator has vouched for it, and its machine may have been paused"
 EVIDENCE = [
     "its clock has lost 1.2 s against those of its peers",
@@ -24,18 +25,18 @@ EVIDENCE = [
     "a peer holds a block of this replica's, at height 7, that it does not remember cutting",
     "the hypervisor's generation counter has changed",
 ]
-# Who has rebooted in a round, and whether a wall clock was wrong.
-Faults = tuple[list[int], bool]
-CALM: Faults = ([], False)
-WORST: Faults = (list(REPLICAS), True)
+# Who has rebooted in a round, and whose wall clocks were wrong.
+Faults = tuple[list[int], list[int]]
+CALM: Faults = ([], [])
+WORST: Faults = (list(REPLICAS), [0])
 
 
 def objections(out: Path, rounds: list[Faults], line: str, during: int) -> list[str]:
     """Replica 0 logs the line in that round."""
     notes, log = [], ""
-    for n, (rebooted, had_wrong_clock) in enumerate([*rounds, CALM]):
+    for n, (rebooted, wrong_clocks) in enumerate([*rounds, CALM]):
         log += f"{line}\nINFO started\n" if n == during else "INFO trusted\n"
-        notes.append(Note("round", json.dumps(logs.Round(rebooted, had_wrong_clock, [len(log)] * 7)), n, n))
+        notes.append(Note("round", json.dumps(logs.Round(rebooted, wrong_clocks, [len(log)] * 7)), n, n))
     for replica in REPLICAS:
         logs.path_of(out, replica).write_text("" if replica else log)
     logs.judge(out, notes[:-1], findings := Findings())
@@ -45,9 +46,11 @@ def objections(out: Path, rounds: list[Faults], line: str, during: int) -> list[
 @pytest.mark.parametrize(
     ("rounds", "line", "during"),
     [
-        ([([1, 2], True)], NO_WITNESS, 0),
-        ([([0], True)], NO_WITNESS, 0),
-        ([([0], True)], VOUCHED, 0),
+        ([([1, 2], [1, 2])], NO_WITNESS, 0),
+        ([([1, 2], [0])], NO_WITNESS, 0),
+        ([([1, 2, 3, 4], [1])], OF_0_4, 0),
+        ([([0], [0])], NO_WITNESS, 0),
+        ([([0], [0])], VOUCHED, 0),
         ([WORST, CALM], NO_WITNESS, 1),
         ([WORST], NO_WITNESS, 1),
     ],
@@ -62,10 +65,12 @@ def test_a_wrong_clock_and_no_witness_excuse_a_restart(
     ("rounds", "line", "during"),
     [
         *(([WORST], RESTARTS.format(it), 0) for it in EVIDENCE),
-        ([(list(REPLICAS), False)], NO_WITNESS, 0),
-        ([(list(REPLICAS), False)], VOUCHED, 0),
-        ([([1], True)], NO_WITNESS, 0),
-        ([([1, 2, 3, 4], True)], VOUCHED, 0),
+        ([(list(REPLICAS), [])], NO_WITNESS, 0),
+        ([(list(REPLICAS), [])], VOUCHED, 0),
+        ([([1], [0, 1])], NO_WITNESS, 0),
+        ([([1, 2, 3], [1, 4])], NO_WITNESS, 0),
+        ([([1, 2, 3], [0, 1, 2])], OF_0_4, 0),
+        ([([1, 2, 3, 4], [0])], VOUCHED, 0),
         ([CALM, WORST], NO_WITNESS, 0),
         ([WORST, CALM, CALM], NO_WITNESS, 2),
         ([WORST, CALM], NO_WITNESS, 2),

@@ -26,8 +26,8 @@ The end is applied after the block's requests, so an operator's `rules activate 
 Release 0.3.0 computes another header for that block. `rules_2_end_with_the_last_upgrade.py` shows on the real programs what follows: an observer and a voter that is rolled back exit with 65,
 the archiver raises an alarm, and each goes on from its own files once it is upgraded. An operator avoids all of it by activating rules 3 first.
 
-One window remains, by argument only. If that block is stored but no voter has executed it, and a majority is then rolled back, 0.3.0 certifies the block without the change, and this release cannot execute that history.
-It takes a blackout within the milliseconds of that one block, on a ledger whose operator has skipped the upgrade step. Closing it would need a second round among the voters.
+If that block is stored but no voter has executed it, and a majority is then rolled back, 0.3.0 certifies the block without the change. This was first thought to need a second round among the voters.
+Later releases now [follow the certified headers](../bugs/upgrades/rollback-at-the-end-of-rules-2.md) there.
 
 ## While rules 2 last
 

@@ -59,7 +59,7 @@ class Storm(Faults):
     def round(self, kinds, is_disaster):
         random = self.random
         self.fragile, self.skewed, self.rebooted = self.victims(3), self.victims(3), set()
-        self.had_wrong_clock = False
+        self.wrong_clocks: set[int] = set()
         self.is_gentle = random.random() < 0.6  # so that the cluster mostly goes on settling
         kinds, pace = random.sample(kinds, min(len(kinds), random.randint(2, 8))), random.choice([0.25, 0.6, 1.2])
         self.note("fault", f"round of {' '.join(kinds)}, every {pace} s; disks {self.fragile}, clocks {self.skewed}")
@@ -88,7 +88,7 @@ class Storm(Faults):
         self.recover()
         logged_bytes = [logs.path_of(self.cluster.out, replica).stat().st_size for replica in REPLICAS]
         rebooted = sorted(REPLICAS if is_disaster else self.rebooted)
-        self.note("round", json.dumps(logs.Round(rebooted, self.had_wrong_clock, logged_bytes)))
+        self.note("round", json.dumps(logs.Round(rebooted, sorted(self.wrong_clocks), logged_bytes)))
 
     def correct_clocks_if_all_doubt_the_date(self, replicas: list[int]) -> None:
         """After all have restarted, payments rightly wait until four clocks agree. The operator then corrects them."""
@@ -434,9 +434,9 @@ class Storm(Faults):
 
     def step_clock(self):
         seconds = self.random.choice([-1, 1]) * self.random.choice([0, 0.3, 2, 60, 3_600, 300 * 86_400])
-        self.had_wrong_clock |= seconds != 0
         for replica in self.random.sample(self.skewed, self.random.choice([1, 3])):
             self.cluster.knobs[replica].clock_ns = int(seconds * 1e9)
+            self.wrong_clocks |= {replica} if seconds else set()
             self.note("step", f"clock {replica} is off by {seconds} s")
         yield 0
 

@@ -14,17 +14,21 @@ from ..history import Findings
 from ..record import Note
 
 RESTART = re.compile(rb"the replica restarts.*")
-NO_WITNESS = " an earlier reading of its clock,"
+# Release 0.4.0 says the first, and later ones the second.
+NO_WITNESS = ": no peer in touch has an earlier reading of its clock,"
+FEW_WITNESSES = ": too few peers in touch have an earlier reading of its clock,"
 VOUCHED = ": the operator has vouched for it,"
-# A replica in doubt restarts only while it hears four peers, and three with earlier readings would end its doubt.
-REBOOTED_MIN = 2
+# A replica in doubt restarts only while it hears this many peers.
+HEARD_MIN = 4
+# Three that bear out its clock would end its doubt, so at least this many do not.
+SILENT_MIN = 2
 
 
 class Round(NamedTuple):
     """What a storm notes at the end of each round."""
 
     rebooted: list[int]  # those that have lost their readings of their peers' clocks, or whose clocks began anew
-    had_wrong_clock: bool
+    wrong_clocks: list[int]
     logged_bytes: list[int]  # the length of each replica's log
 
 
@@ -32,13 +36,17 @@ def path_of(out: Path, replica: int) -> Path:
     return out / f"replica-{replica}.log"
 
 
-def may_restart(replica: int, words: str, rounds: list[Round]) -> bool:
-    rebooted = {it for round in rounds for it in round.rebooted}
-    if not any(round.had_wrong_clock for round in rounds):
+def may_restart(replica: int, words: str, past: list[Round], recent: list[Round]) -> bool:
+    rebooted = {it for round in recent for it in round.rebooted}
+    if not any(round.wrong_clocks for round in recent):
         return False
     if VOUCHED in words:  # A storm vouches only for replicas that it has rebooted.
         return replica in rebooted
-    return NO_WITNESS in words and (replica in rebooted or len(rebooted) >= REBOOTED_MIN)
+    if replica in rebooted or len(rebooted) >= HEARD_MIN:
+        return NO_WITNESS in words or FEW_WITNESSES in words
+    # A date that was saved from a wrong clock can outlast the round.
+    wrong = {it for round in past + recent for it in round.wrong_clocks}
+    return FEW_WITNESSES in words and len(rebooted if replica in wrong else rebooted & wrong) >= SILENT_MIN
 
 
 def judge(out: Path, notes: list[Note], findings: Findings) -> None:
@@ -51,6 +59,7 @@ def judge(out: Path, notes: list[Note], findings: Findings) -> None:
         for found in RESTART.finditer(log):
             # The round before counts too: a healthy cluster may not have exchanged and saved all its readings yet.
             n = sum(round.logged_bytes[replica] <= found.start() for round in rounds)
-            if not may_restart(replica, words := found[0].decode(), recent := rounds[max(n - 1, 0) : n + 1]):
+            recent = rounds[max(n - 1, 0) : n + 1]
+            if not may_restart(replica, words := found[0].decode(), rounds[:n], recent):
                 unlawful += [words, "after", recent]
         findings.hold("6 no replica mistakes a fault for a restore", not unlawful, "replica", replica, *unlawful)

@@ -26,6 +26,7 @@ impl Ledger {
         let reached = self.final_header().height;
         let recorded = blocks.iter().filter(|it| it.executed.header.height > reached);
         let blocks = Vec::from_iter(recorded.clone().map(|it| it.executed.block.clone()));
+        recorded.clone().for_each(|it| self.heed(&it.executed.header));
         let results = self.try_execute(&blocks, RulesSet::KNOWN)?;
         for (ours, theirs) in results.iter().zip(recorded) {
             if ours.header != theirs.executed.header {

@@ -1,6 +1,6 @@
 # A rollback just at the end of rules 2 leaves a history that no later release can execute
 
-**Status:** open.
+**Status:** open for a replica that has yet to fetch that block. Stored data opens.
 
 ## How it showed
 
@@ -13,8 +13,15 @@ Release 0.3.0 certifies that block without the change of rules, which later rele
 
 ## Fix
 
-None yet. A later release could accept either header for that one block, if it is certified. An operator avoids it by activating rules 3 before the upgrade.
+A ledger that executes final blocks again first heeds their headers. Rules never go back, so a header that still names rules 2 shows that they did not end at or below it, and one height is all that must be kept.
+An archiver, an audit, a restore and a salvage have every header at hand. A start heeds only those that a certificate confirms, since a lone voter of 0.3.0 logs its own header for the block that did end rules 2.
+
+A replica that catches up gets no headers, so it still stops as diverged. It would have to roll back and try again at the certificate, in the protocol's core. That has not been built.
+Release 0.3.0 can fetch the block for it, and it then goes on from its own files.
+
+Marking the log, so that 0.3.0 refuses to start on it, was rejected. It opens no history that already has such a block, and refuses a rollback that is promised to work.
 
 ## Test
 
-[`rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded`](../../../check/cases/rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded.py) is expected to fail.
+[`rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded`](../../../check/cases/rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded.py) holds, and so does `a_history_is_replayed_wherever_its_voters_ended_rules_2`.
+[`replica_that_missed_a_rollback_at_the_end_of_rules_2_diverges`](../../../check/cases/replica_that_missed_a_rollback_at_the_end_of_rules_2_diverges.py) is expected to fail.

@@ -7,3 +7,5 @@
 | `repeat` in `crates/node/tests/workers/archive.rs` and `repeats.rs` | It sets the new field `known` to nothing. | |
 | `two_hundred_seeds_reach_every_rare_path` | It does not demand the restored mark `PaymentIdInAGap`, and no longer demands that `OldRulesEnded` is missed. | That is its form from before the mark was deleted. `two_hundred_seeds_whose_payers_renew_their_since_pay_no_id_twice` demands the mark. |
 | The planted bugs `lagging-gateway-refuses-return`, `unknown-offer-is-over-bound`, `forgotten-is-unknown`, `repeat-has-its-way`, `details-added-by-any-repeat` and `since-skips-a-block` | The same bugs, on the lines as they now read. | Those lines were rewritten. |
+
+An independent reading found each as strict as before. It noted that no test seems able to catch `forgotten-is-unknown`, in 0.4.0 either, since the only caller answers both results alike.

@@ -15,3 +15,5 @@
 | `_execute` in the outside check's `history.py` | Under rules 5, an answer that follows a mistimed request need not be mistimed. It is judged by the rules of offers instead. | The rule has changed. `from_rules_5_on_an_answer_does_not_wait_behind_a_mistimed_payment` pins both versions. |
 | `seeds_that_forget` | Under rules 5 it also gives ids to settings. | They may now have one. |
 | The outside check's `init` | The previous release gets `--no-total` too. | That release is now 0.4.0, which demands it. |
+
+`docs/receipts.vectors.json` was written anew under rules 5, so the verifiers that read it see those in place of rules 4.

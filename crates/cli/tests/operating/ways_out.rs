@@ -83,7 +83,9 @@ async fn a_restored_history_is_not_left_behind_when_data_dir_is_carried_over() -
     let ports =
         ports.flat_map(|at| [at.peers, at.clients, at.admin].map(|it| it.port().to_string()));
     let ports = Vec::from_iter(ports).join(",");
-    let restore = format!("restore backup --profile cluster.toml --dir new --ports {ports}");
+    let restore = format!(
+        "restore backup --profile cluster.toml --dir new --ports {ports} --lost 0,1,2,3,4,5,6"
+    );
     kestrel_json(&dir, &restore)?;
     sh(&dir, "cp -a new/replica-* new/cluster.toml .")?;
     restart(&cluster).await?;

@@ -90,6 +90,27 @@ fn rules_2_end_once_every_voter_can_run_rules_4() {
 }
 
 #[test]
+fn a_history_is_replayed_wherever_its_voters_ended_rules_2() {
+    let support = Support(vec![Some(RulesSet::RELEASED); 3]);
+    let block = |height| attested_block(Height(height), Timestamp(0), &support, &[]);
+    let start = || start_under(RulesVersion::V2, 0, SMALL, 1).1;
+    for (rolled_back_through, expected) in [(0, [3, 3, 3]), (2, [2, 2, 3]), (3, [2, 2, 2])] {
+        let mut voter = start();
+        voter.heed(&Header { height: Height(rolled_back_through), ..voter.tip() });
+        let executed = voter.execute(&[1, 2, 3].map(block));
+        assert_eq!(Vec::from_iter(executed.iter().map(|it| it.header.next_rules.0)), expected);
+        let history =
+            executed.into_iter().map(|executed| FinalBlock { executed, certificate: None });
+        let history = Vec::from_iter(history);
+        for run in 1..=3 {
+            let mut auditor = start();
+            history.chunks(run).for_each(|blocks| auditor.replay(blocks).unwrap().unwrap());
+            assert_eq!(auditor.tip(), voter.tip());
+        }
+    }
+}
+
+#[test]
 fn no_block_is_executed_under_rules_that_are_too_new() {
     let unknown = RulesVersion(OLD.0 + 1);
     let (old, new) = (RulesSet::RELEASED, RulesSet::KNOWN);

@@ -17,7 +17,7 @@ use std::{
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::Divergence;
 use kestrel_store::{Disk, History, Log, Logged};
-use kestrel_types::{Block, Executed, FinalBlock, Finality};
+use kestrel_types::{Block, Executed, FinalBlock, Finality, Header, RulesVersion};
 
 use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter, snapshots::is_costly};
 
@@ -61,6 +61,9 @@ fn execute_runs<D: Disk>(
     execution: &mut ExecutionWorker,
     mut append: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
 ) -> Result<(Vec<Logged>, Option<Unsaved>), Fatal> {
+    if execution.final_state().header().next_rules == RulesVersion::V2 {
+        confirmed(blocks).for_each(|header| execution.ledger().heed(&header));
+    }
     let (mut rest, mut save, mut is_due) = (blocks, None, false);
     while let Some(first) = rest.iter().position(|logged| logged.certificate.is_some()) {
         let run = &rest[..run_length(rest, execution)];
@@ -90,6 +93,19 @@ fn execute_runs<D: Disk>(
         save = Some((execution.ledger().checkpoint(), finality));
     }
     Ok((log.load(rest)?, save))
+}
+
+/// The logged headers that a certificate confirms, itself or through their descendants.
+fn confirmed(log: &[Logged]) -> impl Iterator<Item = Header> {
+    let mut parent = None;
+    log.iter().rev().filter_map(move |logged| {
+        let header = logged.header.filter(|header| {
+            parent == Some(header.hash())
+                || logged.certificate.as_ref().is_some_and(|it| it.claim.certifies(header))
+        });
+        parent = header.map(|it| it.parent);
+        header
+    })
 }
 
 /// How many blocks at the start of `log` make a run.

@@ -1,0 +1,32 @@
+# Verdict: fails (K20)
+"""An observer is down while its cluster is rolled back to 0.3.0 just at the end of rules 2, and is upgraded again.
+
+Promised (docs/versions.md): a cluster upgrades one replica at a time.
+What happens: the upgraded observer fetches the block that 0.3.0 certified without the change, and stops as diverged.
+The case also shows the way out, which is to let 0.3.0 fetch that block. With --control the first upgrade is left out.
+"""
+
+from cluster import KESTREL
+from disks_kit import OPENING, verdict, wait_for
+from rollback_kit import PREVIOUS, found, upgrade_and_roll_back
+
+OBSERVER = 7
+site = found()
+site.run("observer", "add", "--host", "127.0.0.1", "--port", site.port + 3 * OBSERVER)
+site.start(OBSERVER)
+assert site.ready(OBSERVER)
+site.stop(OBSERVER)
+upgrade_and_roll_back(site)
+site.start(0, OBSERVER, program=KESTREL)
+assert site.ready(0) and site.pay(0, 3, 1)["verdict"] == "settled"
+if site.ready(OBSERVER):
+    verdict(site.balance(OBSERVER) != OPENING - 3 and "the observer shows a wrong balance")
+why = site.last_words(OBSERVER)
+
+site.stop(OBSERVER)
+site.start(OBSERVER, program=PREVIOUS)
+wait_for(lambda: site.exits(OBSERVER) == [65], "0.3.0 has reached the end of rules 2")
+site.stop(OBSERVER)
+site.start(OBSERVER, program=KESTREL)
+assert site.ready(OBSERVER) and site.balance(OBSERVER) == OPENING - 3, site.last_words(OBSERVER)
+verdict(f"the upgraded observer stops: {why[:60]}")
