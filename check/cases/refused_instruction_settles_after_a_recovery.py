@@ -6,9 +6,9 @@ None may settle until the bank names the recovery. What was kept has its outcome
 """
 
 import re
-import shutil
 from collections.abc import Callable
 
+from after_recovery_kit import lose_two
 from files_kit import Office, interbank, now, pacs_008, redated, tag, verdict
 from hub_kit import Hub, payment
 
@@ -45,11 +45,7 @@ assert all(send("")[0] for send in kept)
 office.api(2, "/v1/accounts/101")
 office.stop(2)
 assert all(send("")[0] for send in refused) and office.gained(201) == 400
-office.stop(0, 1)
-for replica in 0, 1:
-    shutil.rmtree(office.data(replica))
-office.start(0, 1, 2)
-office.recover()
+lose_two(office)
 for account in range(102, 106):
     office.ask(f"transfer --from {account} --to 101 --amount 100000000", 1)
 

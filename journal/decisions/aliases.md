@@ -16,6 +16,7 @@ The connector, CSV, the commands and the libraries [derive different ids](../../
 | A claim in the payment's own batch | The payment settles although the claim conflicts |
 | Look every alias up | Two ways that race both find nothing, and a file takes a read for each row |
 | **Claim each alias, and then pay** | Chosen for the connector, files, the commands and `pay_named`. It also stops an earlier release that comes second |
+| Claim for all CSV | It doubled the history that a file takes, so an existing case of a member with a small allowance never finished. CSV now looks up what its member's limits cannot afford |
 | Claim in every library call | Built first in Rust. An existing test that reads its own feed failed, as a member's program could |
 | **Look up in the libraries** | Chosen. The other ways claim the library's id, so the ledger decides a race, and the lookup only finds what an earlier release paid. Python claims in a long batch, and where the other way cannot |
 | Claim the bare hash of a text `RtrId` | That text is unique only within its payment, so it could bar another instruction. It is looked up, and a library that has the text claims |

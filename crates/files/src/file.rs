@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use kestrel_client::Subject;
 use kestrel_sheet::SheetError;
 use kestrel_types::{
@@ -18,10 +18,6 @@ use crate::{
     details::GATHERED_BYTES_MAX,
     ids::{self, Aliases, IdSource},
 };
-
-/// An instruction in JSON counts as made this long before its time. The ledger's date has then usually passed it already,
-/// even if the ledger is idle or the sender's clock is fast, so it need not wait.
-pub(crate) const JSON_MARGIN: SignedDuration = SignedDuration::from_secs(60);
 
 /// A file that has passed every check that needs no ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +41,8 @@ pub struct PaymentFile {
     pub lacks_total: bool,
     /// In the order of the file.
     pub items: Vec<Item>,
+    /// The time of its making as it states that, to compare with a recovery. No attempt at it is older.
+    pub(crate) instructed: Option<Timestamp>,
     /// The earliest time that it states, as that of its making or of a payment.
     pub(crate) earliest: Option<Timestamp>,
     /// The IBANs that its directory lists for each account.
@@ -217,13 +215,6 @@ impl PaymentFile {
     /// Whether it is one instruction in JSON, which has no name to claim.
     pub(crate) fn is_json(&self) -> bool {
         self.format == "json"
-    }
-
-    /// The time that it states, which no attempt at it precedes.
-    pub(crate) fn instructed(&self) -> Option<Timestamp> {
-        self.created?
-            .checked_add(if self.is_json() { JSON_MARGIN } else { SignedDuration::ZERO })
-            .ok()
     }
 
     /// Whether it could pay twice, and so has its name claimed. An offer can end only once.

@@ -8,12 +8,12 @@ An audit of the known issues found it. Over a line of 100 ms, or at a busy membe
 
 ## Cause
 
-The feed was read in full only back to the file's making, and for half a second beyond. A slow page near a lost block counted as lost too.
+The feed was read in full only back to the file's making, and for half a second beyond. A slow page near a lost block counted as lost too, where it now only has its span halved.
 
 ## Fix
 
 The search always reaches the file's earliest date, or for undated CSV the floor. If it cannot, a dated file is not sent. It records and skips clear spans as the connector does, with which it now shares that code.
-Refusing at the half second was ruled out: every busy member would need `--late`, which it can give only 2,048 times. Refusing undated CSV at a lost block was tried, and broke [`lost_block_stops_an_accounts_files`](../../../check/cases/lost_block_stops_an_accounts_files.py).
+Refusing at the half second was ruled out: every busy member would need `--late`, which it can give only 2,048 times. Refusing undated CSV at a lost block was tried, and so was passing up to three lost blocks. Both broke [`lost_block_stops_an_accounts_files`](../../../check/cases/lost_block_stops_an_accounts_files.py).
 
 ## Test
 

@@ -2,7 +2,11 @@
 
 use std::{borrow::Cow, cell::OnceCell};
 
-use jiff::{SignedDuration, Timestamp, civil::Date, tz::Offset};
+use jiff::{
+    SignedDuration, Timestamp,
+    civil::Date,
+    tz::{Offset, TimeZone},
+};
 use kestrel_client::Subject;
 use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
 use roxmltree::Document;
@@ -158,9 +162,18 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         after_recovery: None,
         items,
         lacks_total: false,
+        instructed: header.text_at(&["CreDtTm"])?.and_then(|it| local_time(&it)).or(created),
         earliest: created.into_iter().chain(first_due).min(),
         ibans: directory.ibans(),
     })
+}
+
+/// A time that has no offset is in this machine's zone. As the earliest that it can mean, every new message would pass for
+/// older than a recovery for 14 hours.
+fn local_time(text: &str) -> Option<Timestamp> {
+    let local =
+        || TimeZone::try_system().ok()?.to_ambiguous_timestamp(text.parse().ok()?).earlier().ok();
+    text.parse().ok().or_else(local)
 }
 
 /// A business application header is often saved just before its message, with no element around the two. This adds one.

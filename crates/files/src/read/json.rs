@@ -17,11 +17,13 @@ use super::{
 use crate::{
     Action, Directory, FileError, Item, Names, Original, PaymentFile, details,
     directory::{self, Resolved},
-    file::JSON_MARGIN,
     ids,
     write::{identifier, uetr, unhyphenated},
 };
 
+/// An instruction counts as made this long before its time. The ledger's date has then usually passed it already, even
+/// if the ledger is idle or the sender's clock is fast, so it need not wait.
+const MARGIN: SignedDuration = SignedDuration::from_secs(60);
 /// The most characters in a name, and in a line of remittance text.
 const TEXT_CHARS_MAX: usize = 140;
 
@@ -161,7 +163,7 @@ impl Instruction {
         item.check_details().map_err(|_| {
             format!("its parties and texts take over {} bytes", kestrel_types::DETAILS_BYTES_MAX)
         })?;
-        let created = instructed.and_then(|it| it.checked_sub(JSON_MARGIN).ok());
+        let created = instructed.and_then(|it| it.checked_sub(MARGIN).ok());
         Ok(PaymentFile {
             format: "json".into(),
             message_id: None,
@@ -172,6 +174,7 @@ impl Instruction {
             after_recovery: None,
             lacks_total: false,
             items: vec![item],
+            instructed,
             earliest: created,
             ibans: directory.ibans(),
         })

@@ -53,6 +53,7 @@ pub(super) fn read(
         after_recovery: None,
         lacks_total: terms.total.is_none(),
         items,
+        instructed: terms.created,
         earliest: terms.created,
         ibans: directory.ibans(),
     })

@@ -6,7 +6,7 @@ use kestrel_types::{Operation, Place};
 use super::{
     Doubt, Run,
     claim::{self, Version},
-    rivals::{Contest, Rows},
+    rivals::{Contest, Plan},
     submit::Answer,
 };
 use crate::{Item, ids::IdSource};
@@ -60,18 +60,18 @@ impl Run<'_> {
     /// Claims each id under which the ledger could take two payments for one, or one for two.
     pub(super) async fn claim_rows(&mut self, versions: &[Version]) -> Result<Vec<Binding>, Error> {
         Box::pin(self.claim_further_payers()).await?;
-        let ceded = Box::pin(self.ceded_rows()).await?;
-        let answers = self.submit_rest(&self.row_claims(&ceded), drop).await;
-        self.bindings(answers, &ceded, versions).await
+        let plan = Box::pin(self.plan_aliases()).await?;
+        let answers = self.submit_rest(&self.row_claims(&plan), drop).await;
+        self.bindings(answers, &plan, versions).await
     }
 
-    /// The claims of all rows but the `ceded` ones.
-    pub(super) fn row_claims(&self, ceded: &Rows) -> Vec<Operation> {
-        let rows = self.file.items.iter().enumerate().filter(|(at, _)| !ceded.contains(at));
+    /// The claims of all rows but those that are ceded.
+    pub(super) fn row_claims(&self, plan: &Plan) -> Vec<Operation> {
+        let rows = self.file.items.iter().enumerate().filter(|(at, _)| !plan.ceded.contains(at));
         let mut claims = Vec::new();
         for (_, item) in rows {
             claims.extend(needs_claim(item).then(|| claim::of_transaction(item)));
-            claims.extend(item.origin.aliases.claimed.iter().map(|it| claim::of_alias(item, *it)));
+            claims.extend(plan.claimed(item).iter().map(|it| claim::of_alias(item, *it)));
         }
         claims
     }
@@ -80,16 +80,16 @@ impl Run<'_> {
     pub(super) async fn bindings(
         &self,
         answers: Vec<Answer>,
-        ceded: &Rows,
+        plan: &Plan,
         versions: &[Version],
     ) -> Result<Vec<Binding>, Error> {
         let (mut answers, mut contest) = (answers.into_iter(), Contest::default());
         let bind = |(at, item): (usize, &Item)| {
-            if ceded.contains(&at) {
+            if plan.ceded.contains(&at) {
                 return Ok(Err(Bar::Doubt(Doubt::OtherWay)));
             }
             let own = needs_claim(item).then(|| answers.next()).flatten();
-            for (alias, answer) in item.origin.aliases.claimed.iter().zip(answers.by_ref()) {
+            for (alias, answer) in plan.claimed(item).iter().zip(answers.by_ref()) {
                 contest.note(at, *alias, answer)?;
             }
             let claimed = match (own, &item.origin.source) {
@@ -111,7 +111,7 @@ impl Run<'_> {
         for at in Box::pin(self.unreconciled_rows()).await? {
             bindings[at] = bindings[at].and(Err(Bar::Doubt(Doubt::Recovered(self.timeline))));
         }
-        for (at, bar) in Box::pin(self.lost_rows(contest)).await? {
+        for (at, bar) in Box::pin(self.lost_rows(plan, contest)).await? {
             bindings[at] = Err(bar);
         }
         Ok(bindings)

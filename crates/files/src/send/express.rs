@@ -19,7 +19,7 @@ use super::{
     enquire::{self, Lookup},
     floor::{Floor, first_retained},
     history::SEARCHED_MAX,
-    rivals::Rows,
+    rivals::Plan,
     send_with,
     watch::Watch,
 };
@@ -111,8 +111,8 @@ impl Express {
     }
 
     async fn claim_and_pay(&self, run: &mut Run<'_>) -> Result<Option<Vec<Status>>, SendError> {
-        let (file, ceded, mut named_at) = (run.file, Rows::new(), None);
-        let mut claims = run.row_claims(&ceded);
+        let (file, plan, mut named_at) = (run.file, Plan::default(), None);
+        let mut claims = run.row_claims(&plan);
         let answers = if file.needs_claims() {
             // A copy that is known already must not take the name or the `TxId` of its original.
             if !self.watch.clears(run, Height(0)).await? {
@@ -139,7 +139,7 @@ impl Express {
         } else {
             run.submit_rest(&claims, drop).await
         };
-        let bindings = match run.bindings(answers, &ceded, &[]).await {
+        let bindings = match run.bindings(answers, &plan, &[]).await {
             Err(error) if !file.needs_claims() => {
                 return Ok(Some(vec![Status::Unknown(error); file.items.len()]));
             }

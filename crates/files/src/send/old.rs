@@ -107,7 +107,7 @@ impl Run<'_> {
         }
         Ok(match Box::pin(self.find_unclaimed(upgraded)).await? {
             // Without a date, that may be the only reason.
-            Some(Link::Likeness) => self.created().map(|_| true)?,
+            Some(Link::Likeness | Link::Unreadable) => self.created().map(|_| true)?,
             link => link.is_some(),
         })
     }

@@ -2,18 +2,42 @@
 
 use std::collections::{HashMap, HashSet};
 
-use kestrel_client::{Error, Recorded, Subject};
+use kestrel_client::{Error, Freshness, Recorded, Subject};
 use kestrel_types::{PaymentId, Place};
 
 use super::{
-    Doubt, Run, bind::Bar, claim, enquire::Lookup, recorded::place_of_payment, submit::Answer,
+    Doubt, Run, bind::Bar, claim, enquire::Lookup, history::SEARCHED_MAX,
+    recorded::place_of_payment, submit::Answer,
 };
 use crate::Item;
 
 /// Positions in the file.
-pub(super) type Rows = HashSet<usize>;
+type Rows = HashSet<usize>;
 /// An alias, and the position of its row.
 type Alias = (usize, PaymentId);
+
+/// About what a claim adds to the history.
+const CLAIM_BYTES: u64 = 100;
+
+/// Which aliases a run claims.
+#[derive(Default)]
+pub(super) struct Plan {
+    /// Rows whose own ids another way has claimed. They claim nothing, so that it can still pay if it was interrupted.
+    pub(super) ceded: Rows,
+    /// Whether it looks them all up instead, which is slower but does not count towards the member's limits. CSV can,
+    /// since the other ways claim its ids.
+    only_seeks: bool,
+}
+
+impl Plan {
+    pub(super) fn claimed<'a>(&self, item: &'a Item) -> &'a [PaymentId] {
+        if self.only_seeks { &[] } else { &item.origin.aliases.claimed }
+    }
+
+    fn sought(&self, item: &Item) -> impl Iterator<Item = PaymentId> {
+        item.origin.aliases.all().skip(self.claimed(item).len())
+    }
+}
 
 /// The claims on aliases that were not recorded.
 #[derive(Default)]
@@ -41,18 +65,31 @@ impl Contest {
 }
 
 impl Run<'_> {
-    /// Rows whose own ids another way has claimed. They claim nothing, so that it can still pay if it was interrupted.
-    pub(super) async fn ceded_rows(&self) -> Result<Rows, Error> {
+    pub(super) async fn plan_aliases(&self) -> Result<Plan, Error> {
         let items = &self.file.items;
         let rows = (0..items.len()).filter(|at| !items[*at].origin.aliases.claimed.is_empty());
-        let mut found = self.find_many(self.ids_of(rows), false).await?;
+        let ids = self.ids_of(rows);
+        if self.file.is_csv() && ids.len() > SEARCHED_MAX {
+            let member = self.client.member(self.client.identity().member, Freshness::Session);
+            let (limits, count) = (member.await?.value.limits, ids.len() as u64);
+            // The claims may take 20 s of the member's rate, and a hundredth of a day's history.
+            let by_rate = 20 * u64::from(limits.transfers_per_second);
+            if count > by_rate.min(limits.history_bytes_per_day / 100 / CLAIM_BYTES) {
+                return Ok(Plan { only_seeks: true, ..Plan::default() });
+            }
+        }
+        let mut found = self.find_many(ids, false).await?;
         found.retain(|_, it| Subject::claimed_for(&it.operation).is_some());
-        Ok(found.into_keys().collect())
+        Ok(Plan { ceded: found.into_keys().collect(), only_seeks: false })
     }
 
     /// The rows that must not be sent. A row that is recorded itself keeps its
     /// outcome, whatever has become of its aliases.
-    pub(super) async fn lost_rows(&self, contest: Contest) -> Result<HashMap<usize, Bar>, Error> {
+    pub(super) async fn lost_rows(
+        &self,
+        plan: &Plan,
+        contest: Contest,
+    ) -> Result<HashMap<usize, Bar>, Error> {
         let (items, Contest { taken, too_old }) = (&self.file.items, contest);
         let is_rival =
             |at: usize, it: &Recorded| items[at].origin.aliases.subject.is_rival(&it.operation);
@@ -61,7 +98,7 @@ impl Run<'_> {
         let mut lost = Vec::from_iter(lost.copied());
 
         let sought =
-            items.iter().enumerate().filter_map(|(at, it)| Some((at, it.origin.aliases.sought?)));
+            items.iter().enumerate().flat_map(|(at, it)| plan.sought(it).map(move |id| (at, id)));
         let sought = Vec::from_iter(sought);
         if !sought.is_empty() {
             Lookup::new(self.client, self.common).catch_up().await?;

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    ops::ControlFlow,
     time::{Duration, Instant},
 };
 
@@ -36,8 +37,8 @@ const FURTHER: Duration = Duration::from_millis(500);
 const FURTHER_PAGES_MIN: usize = 16;
 /// A search that has read so many pages records the newest span that it found clear, which later ones then skip.
 const PAGES_PER_RECORD: usize = 16;
-/// The most pages that are read above a lost block.
-const GAP_PAGES_MAX: usize = 4 * FURTHER_PAGES_MIN;
+/// A search halves at most so many spans to find a lost block.
+const HALVINGS_MAX: usize = 64;
 /// An id is made again with so many of the file's names for one account, and as many for one amount.
 const NAMES_MAX: usize = 32;
 
@@ -186,6 +187,7 @@ impl Run<'_> {
         let (mut end, mut span, mut trail) = (now.height, FIRST_SPAN_BLOCKS, Trail::default());
         // When the reading passed `needed_from`, and how many pages it had taken by then.
         let mut further: Option<(Instant, usize)> = None;
+        let mut has_gap = false;
         while end > floor
             && further.is_none_or(|(began, pages)| {
                 goes_further
@@ -204,11 +206,15 @@ impl Run<'_> {
                 let Some((entries, next)) =
                     Box::pin(self.client.sent_under(0, cursor, end.previous())).await?
                 else {
-                    // Waiting for the lost block has used up the time for reading any older ones.
-                    return match is_older || needed_from.is_none() {
-                        false => Ok(Some(Link::Unreadable)),
-                        true => self.search_above_gap(sought, cursor, end, needed_from).await,
-                    };
+                    if needed_from.is_some() && !is_older {
+                        return Ok(Some(Link::Unreadable));
+                    }
+                    let above = self.search_above_gap(sought, cursor, end, needed_from);
+                    if let ControlFlow::Break(link) = Box::pin(above).await? {
+                        return Ok(link);
+                    }
+                    (cursor.height, has_gap) = (end, true);
+                    break;
                 };
                 if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
                     return Ok(Some(link));
@@ -230,40 +236,64 @@ impl Run<'_> {
                 _ => 4 * span,
             };
         }
-        if let Some((id, record)) = trail.record(end..now.height, PAGES_PER_RECORD) {
+        if let Some((id, record)) =
+            trail.record(end..now.height, PAGES_PER_RECORD).filter(|_| !has_gap)
+        {
             // It only saves time.
             _ = self.client.pay_in(self.timeline, self.client.checked_token(), id, record).await;
         }
         Ok(None)
     }
 
-    /// Reads the blocks from the last one that is lost up to `end`. One is lost at or above `gap`, and they are found by
-    /// bisection. A slow page looks like a lost block, so this fails unless it gets back to any `needed_from`.
-    /// Undated CSV has none, or one lost block would stop it for good.
+    /// Reads the blocks from `end` down to the newest that is lost, or else to `gap`. It breaks with the result of the
+    /// whole search, unless it has read them all.
+    ///
+    /// A slow page only has its span halved. The search ends early only at a block that the replicas show to be lost, and
+    /// only for undated CSV, which that would else stop for good.
     async fn search_above_gap(
         &self,
         sought: &Sought<'_>,
-        mut gap: Cursor,
-        mut end: Height,
+        gap: Cursor,
+        end: Height,
         needed_from: Option<Timestamp>,
-    ) -> Result<Option<Link>, Error> {
-        let mut pages = 0;
-        while gap.height.next() < end {
-            let start = Height(gap.height.0.midpoint(end.0));
-            let mut cursor = gap.at(Place { height: start, index: 0 });
-            while cursor.height < end && pages < GAP_PAGES_MAX {
-                let page =
-                    timeout(FURTHER, Box::pin(self.client.sent_under(0, cursor, end.previous())));
-                let Some((entries, next)) = page.await.unwrap_or(Ok(None))? else { break };
+    ) -> Result<ControlFlow<Option<Link>>, Error> {
+        let (mut spans, mut halvings) = (vec![(gap.height, end)], 0);
+        while let Some((start, end)) = spans.pop() {
+            let (mut cursor, is_one) =
+                (gap.at(Place { height: start, index: 0 }), start.next() == end);
+            while cursor.height < end {
+                let page = Box::pin(self.client.sent_under(0, cursor, end.previous()));
+                let page = if is_one {
+                    page.await
+                } else {
+                    timeout(FURTHER, page).await.unwrap_or(Ok(None))
+                };
+                let Some((entries, next)) = page? else { break };
                 if let Some(link) = entries.iter().find_map(|it| self.link(sought, it)) {
-                    return Ok(Some(link));
+                    return Ok(ControlFlow::Break(Some(link)));
                 }
-                (cursor, pages) = (next, pages + 1);
+                cursor = next;
             }
-            if cursor.height < end { gap = cursor } else { end = start }
+            if cursor.height >= end {
+                continue;
+            } else if is_one && needed_from.is_none() {
+                return Ok(ControlFlow::Break(None));
+            } else {
+                let middle = Height(cursor.height.0.midpoint(end.0));
+                spans.extend(
+                    [(cursor.height, middle), (middle, end)]
+                        .into_iter()
+                        .filter(|(start, end)| start < end),
+                );
+                halvings += 1;
+            }
+            if is_one || halvings > HALVINGS_MAX {
+                // All from `end` on has been read.
+                let is_enough = Some(age::time_of(self.client, Some(end)).await?) < needed_from;
+                return Ok(ControlFlow::Break((!is_enough).then_some(Link::Unreadable)));
+            }
         }
-        let read_from = age::time_of(self.client, Some(end)).await?;
-        Ok(needed_from.is_some_and(|it| read_from >= it).then_some(Link::Unreadable))
+        Ok(ControlFlow::Continue(()))
     }
 
     fn link(&self, sought: &Sought<'_>, entry: &FeedEntry) -> Option<Link> {
