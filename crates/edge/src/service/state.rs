@@ -36,6 +36,7 @@ pub(super) fn position(position: &kestrel_ledger::Position) -> pb::Position {
         net_debit: position.net_debit.0,
         held: position.held.0,
         cap: position.cap.map(|cap| cap.0),
+        carries_over: position.carries_over.then_some(true),
         settlement_model: position.settlement_model.map(|it| it.number().into()),
     }
 }
@@ -167,7 +168,8 @@ impl Service {
         let look = move |view: View<'_>| {
             let member = view.caller.subject(request.member)?;
             let client = ClientId { member, number: request.client };
-            let found = pb::GetClientResponse { height: view.height().0, ..Default::default() };
+            let (height, rules) = (view.height().0, Some(view.state.header().next_rules.0));
+            let found = pb::GetClientResponse { height, rules, ..Default::default() };
             if view.state.is_retired(client) {
                 if request.even_if_retired() {
                     return Ok(pb::GetClientResponse { retired: Some(true), ..found });

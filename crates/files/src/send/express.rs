@@ -93,6 +93,15 @@ impl Express {
         Box::pin(send_with(&self.client, &self.common, file, &|_, _| {})).await
     }
 
+    /// Whether an earlier release, which ignored a stated charset, has sent any of a message as it `misread` that.
+    pub async fn was_sent_as(
+        &self,
+        misread: &PaymentFile,
+        meant: &PaymentFile,
+    ) -> Result<bool, Error> {
+        super::misread::is_recorded(&self.client, &self.common, [misread, meant]).await
+    }
+
     /// `None` if the message's name is taken or an earlier release may have paid it, and no row has been sent.
     async fn send_by(&self, facts: Facts, file: &PaymentFile) -> Result<Option<Sent>, SendError> {
         let (client, common, start) = (&self.client, &self.common, self.client.token());
@@ -100,10 +109,21 @@ impl Express {
         let is_retained = file.created.is_some_and(|it| it > facts.floor.retained_from);
         // This rules nothing out, but an id that is retained still gets its outcome.
         let since = if is_retained { facts.floor.since } else { ReadToken(0) };
-        let (operations, late, recap) = Default::default();
+        let (operations, late, rules_take_details, recap) = Default::default();
         let (timeline, progress) = (facts.timeline, &|_, _| {});
-        let mut run =
-            Run { client, common, file, operations, late, timeline, since, start, recap, progress };
+        let mut run = Run {
+            client,
+            common,
+            file,
+            operations,
+            late,
+            rules_take_details,
+            timeline,
+            since,
+            start,
+            recap,
+            progress,
+        };
         let takes_details = run.prepare(Some(facts.rules)).await?;
         let statuses = self.claim_and_pay(&mut run).await.transpose();
         let Some(statuses) = statuses else { return Ok(None) };
