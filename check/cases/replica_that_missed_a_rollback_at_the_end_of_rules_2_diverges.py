@@ -3,12 +3,12 @@
 
 Promised (docs/versions.md): a cluster upgrades one replica at a time.
 What happens: the upgraded observer fetches the block that 0.3.0 certified without the change, and stops as diverged.
-The case also shows the way out, which is to let 0.3.0 fetch that block. With --control the first upgrade is left out.
+The case also shows the way out, which is to start it again. With --control the first upgrade is left out.
 """
 
 from cluster import KESTREL
 from disks_kit import OPENING, verdict, wait_for
-from rollback_kit import PREVIOUS, found, upgrade_and_roll_back
+from rollback_kit import found, upgrade_and_roll_back
 
 OBSERVER = 7
 site = found()
@@ -23,10 +23,12 @@ if site.ready(OBSERVER):
     verdict(site.balance(OBSERVER) != OPENING - 3 and "the observer shows a wrong balance")
 why = site.last_words(OBSERVER)
 
-site.stop(OBSERVER)
-site.start(OBSERVER, program=PREVIOUS)
-wait_for(lambda: site.exits(OBSERVER) == [65], "0.3.0 has reached the end of rules 2")
-site.stop(OBSERVER)
-site.start(OBSERVER, program=KESTREL)
-assert site.ready(OBSERVER) and site.balance(OBSERVER) == OPENING - 3, site.last_words(OBSERVER)
+
+def restarts_and_serves():
+    site.stop(OBSERVER)
+    site.start(OBSERVER, program=KESTREL)
+    return site.ready(OBSERVER) and site.balance(OBSERVER) == OPENING - 3
+
+
+wait_for(restarts_and_serves, "each start has passed one more of those blocks")
 verdict(f"the upgraded observer stops: {why[:60]}")

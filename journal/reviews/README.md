@@ -6,10 +6,12 @@ Each review attacked a change, and was not made by that change's author. A findi
 <!-- `check/docs --write` generates the rest of this page. -->
 
 - [Changing the voters](changing-voters.md). No payment was lost or answered wrongly. `status` could call a released voter erasable while it held the only copies of some history, and an interrupted `salvage --from` left no mark. Both are fixed. So is the wait of a second at a change.
+- [A check of aliases, tokens and instructions from before a recovery](check-of-aliases-and-recoveries.md). Two independent tests on real processes found ten faults in these fixes. Eight are fixed, and two are known issues.
 - [The check of details, the rule of doubt and the index of ids](check-of-details-and-doubt.md). Aimed cases found nine bugs, of which two paid twice and one reported a payment that was never made. All are fixed, but for one stated limit. No record of clients under faults showed a lost payment, a second one or a wrong answer.
 - [The check of old payments, keys in tokens and the last fixes of 0.4.0](check-of-old-payments-and-tokens.md). Aimed cases found that a damaged outline was never made again, and reproduced the connector's second payment of a prompt copy. Both are fixed.
 - [The first check of the promises of release 0.2.0](check-of-release-0-2.md). Two promises were broken, and both have since been fixed. No payment was lost or answered wrongly. The judge had become more lenient in four places, of which three are tightened.
 - [The last check of the promises of release 0.3.0](check-of-release-0-3.md). No record that could be judged showed a lost or a second payment. One storm left a record that could not be judged.
+- [A check of the core, the connector and the operator's tools of 0.4.0](check-of-release-0-4-under-retention.md). Three independent checks on real processes found 16 faults in 0.4.0, and none that loses a payment in the core. A fourth found four in the repairs of recovery.
 - [The check of the redesigns of release 0.4.0](check-of-release-0-4.md). Aimed cases found ten bugs, of which four paid twice or used one credit twice. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
 - [The check of the connector, the reactor and the other late changes of 0.4.0](check-of-the-connector-and-the-reactor.md). Aimed cases found three bugs that paid twice, and one wrong status. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
 - [The checks of the promises, up to release 0.1.0](earlier-checks-of-the-promises.md). The runs and the verdicts of each check from 34ee6a8 to fb52435d, with the promises as they were worded then.

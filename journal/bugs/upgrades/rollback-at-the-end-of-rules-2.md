@@ -14,10 +14,11 @@ Release 0.3.0 certifies that block without the change of rules, which later rele
 ## Fix
 
 A ledger that executes final blocks again first heeds their headers. Rules never go back, so a header that still names rules 2 shows that they did not end at or below it, and one height is all that must be kept.
-An archiver, an audit, a restore and a salvage have every header at hand. A start heeds only those that a certificate confirms, since a lone voter of 0.3.0 logs its own header for the block that did end rules 2.
+An archiver, an audit, a restore and a salvage have every header at hand. A start heeds only logged headers that a certificate confirms, since a lone voter of 0.3.0 logs its own header for the block that did end rules 2.
+That was not enough: a replica that has diverged there has logged only its own header, and 0.3.0 does not replace it. So where the certificate does not come out, a start tries each block that ends rules 2 without the change.
 
 A replica that catches up gets no headers, so it still stops as diverged. It would have to roll back and try again at the certificate, in the protocol's core. That has not been built.
-Release 0.3.0 can fetch the block for it, and it then goes on from its own files.
+It has logged the certificate by then, so its next start passes that block.
 
 Marking the log, so that 0.3.0 refuses to start on it, was rejected. It opens no history that already has such a block, and refuses a rollback that is promised to work.
 

@@ -61,9 +61,6 @@ fn execute_runs<D: Disk>(
     execution: &mut ExecutionWorker,
     mut append: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
 ) -> Result<(Vec<Logged>, Option<Unsaved>), Fatal> {
-    if execution.final_state().header().next_rules == RulesVersion::V2 {
-        confirmed(blocks).for_each(|header| execution.ledger().heed(&header));
-    }
     let (mut rest, mut save, mut is_due) = (blocks, None, false);
     while let Some(first) = rest.iter().position(|logged| logged.certificate.is_some()) {
         let run = &rest[..run_length(rest, execution)];
@@ -93,19 +90,6 @@ fn execute_runs<D: Disk>(
         save = Some((execution.ledger().checkpoint(), finality));
     }
     Ok((log.load(rest)?, save))
-}
-
-/// The logged headers that a certificate confirms, itself or through their descendants.
-fn confirmed(log: &[Logged]) -> impl Iterator<Item = Header> {
-    let mut parent = None;
-    log.iter().rev().filter_map(move |logged| {
-        let header = logged.header.filter(|header| {
-            parent == Some(header.hash())
-                || logged.certificate.as_ref().is_some_and(|it| it.claim.certifies(header))
-        });
-        parent = header.map(|it| it.parent);
-        header
-    })
 }
 
 /// How many blocks at the start of `log` make a run.
@@ -143,20 +127,41 @@ fn redo(
     let states: Vec<_> = trusted.map(|header| header.state).collect();
     let supported_rules = execution.supported_rules;
     let last = run[run.len() - 1].header.expect("every block of a run has its header");
+    run.iter().flat_map(|logged| &logged.header).for_each(|it| execution.ledger().heed(it));
     let executed = execution.ledger().redo_own(&blocks(run), (&states, &last), supported_rules)?;
     let done = check_all(reporter, run, executed)?;
     execution.note_final(&done);
     Ok(done)
 }
 
-/// Executes blocks speculatively, each with its own digest.
+/// Executes blocks speculatively, each with its own digest. The last has a certificate.
 fn execute(
     reporter: &Reporter<impl Disk>,
     log: &[Logged],
     execution: &mut ExecutionWorker,
 ) -> Result<Vec<FinalBlock>, Fatal> {
     let supported_rules = execution.supported_rules;
-    check_all(reporter, log, execution.ledger().try_execute(&blocks(log), supported_rules)?)
+    let (ledger, blocks) = (execution.ledger(), blocks(log));
+    let certificate = log.last().and_then(|logged| logged.certificate.as_ref());
+    let is_certified = |results: &[Arc<Executed>]| {
+        results.last().zip(certificate).is_some_and(|(it, by)| by.claim.certifies(&it.header))
+    };
+    let first = ledger.try_execute(&blocks, supported_rules)?;
+    let (mut results, mut tried) = (first.clone(), None);
+    // The certified headers are not at hand, so each block that ends rules 2 is tried as 0.3.0 would execute it.
+    while !is_certified(&results)
+        && let Some(end) = results.iter().map(|it| it.header).find(ends_rules_2)
+        && tried.replace(end.height) < Some(end.height)
+    {
+        ledger.rollback(ledger.final_header().height);
+        ledger.heed(&Header { next_rules: end.rules, ..end });
+        results = ledger.try_execute(&blocks, supported_rules)?;
+    }
+    check_all(reporter, log, if is_certified(&results) { results } else { first })
+}
+
+fn ends_rules_2(header: &Header) -> bool {
+    header.rules == RulesVersion::V2 && header.next_rules != header.rules
 }
 
 fn blocks(log: &[Logged]) -> Vec<Block> {

@@ -120,6 +120,8 @@ struct Peer {
     borne_out: Option<Duration>,
     /// This machine's boot date by its wall clock, as a witness.
     boot_date: Option<BootDate>,
+    /// Whether that has left the one by this machine's wall clock only in small steps, if at all.
+    has_crept: bool,
     /// Whether it is trusted and not in doubt.
     is_sound: bool,
     /// Its reading, until that is borne out.
@@ -266,13 +268,17 @@ impl Doubt {
     }
 
     /// Proposes this machine's own boot date if any witness agrees with it, and otherwise one on which a majority does.
+    /// Two are enough for one that has crept away, as it does with this machine's short pauses.
     fn note_boot_date(
         &mut self,
         from: ReplicaId,
         (theirs, own): (BootDate, BootDate),
         now: Duration,
     ) {
-        self.peers[from.index()].boot_date = Some(theirs);
+        let peer = &mut self.peers[from.index()];
+        let is_small_step = peer.boot_date.is_some_and(|it| it.is_near(theirs));
+        let has_crept = own.is_near(theirs) || peer.has_crept && is_small_step;
+        (peer.boot_date, peer.has_crept) = (Some(theirs), has_crept);
         let agreeing = |date: BootDate| {
             let in_touch = self.voters.iter().filter(|id| self.is_in_touch(*id, now));
             in_touch
@@ -283,7 +289,8 @@ impl Doubt {
         let date = if agreeing(own) > 0 {
             Some(own)
         } else {
-            (agreeing(theirs) >= self.voters.quorum()).then_some(theirs)
+            let needed = if has_crept { 2 } else { self.voters.quorum() };
+            (agreeing(theirs) >= needed).then_some(theirs)
         };
         self.next_date = self.next_date.or(date.map(|it| (now, it)));
     }
