@@ -14,6 +14,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 - [Half an hour with an archiver, a rising floor and faults](half-an-hour-with-an-archiver.md). Seven replicas answered 27.8 million operations rightly through 19 faults, with flat memory, log and history. Snapshots and their open files grew for the whole run, and stop only when the table of ids has wrapped. Latency is not shown to be flat, since the machine was overloaded.
 - [The national load at full size, on one machine](national-at-full-size.md). With 250 million accounts every answer is right, but one disk holds four replicas to 495,000 operations a second, and the p99 is a minute. Before a change to the schedule of snapshots, the run filled that disk. With 10 million accounts and no disk, 200,000 a second hold 150 ms.
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
+- [Recovery after a stall](recovery-after-a-stall.md). At `5962698b`, no wait of over 600 ms remains 14 s after an outage of all seven replicas at the daily peak. Steady load costs what it did in 0.4.0.
 - [The figures of release 0.2.0](release-0-2.md). That release's figures and plots with every run, beside release 0.1.0 and the first baseline, and where each other target stands.
 - [The figures of release 0.4.0](release-0-4.md). The daily peak has a p99 of 129 to 135 ms, against a target of 130. Signed offers without details meet their 128, and 10,000 members take 0.5 s where 0.3.0 took 11 to 14. Every other target that was timed is missed, and a starved gateway now costs over 600 ms.
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
