@@ -28,4 +28,4 @@ None yet. A leader should not give a block a date that it would refuse as a vote
 
 ## Test
 
-`every_seed_that_is_known_to_fail_still_does`.
+None. The seed fails at `59f1f8d7`. Later changes redrew it without touching the cause, and it needs a directed test.

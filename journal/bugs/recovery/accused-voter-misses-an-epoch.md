@@ -29,4 +29,4 @@ No other seed was run with that change.
 
 ## Test
 
-`every_seed_that_is_known_to_fail_still_does`.
+`every_seed_that_is_known_to_fail_still_does`, with seeds 42 and 82. Seed 322 fails at `59f1f8d7`. In both new traces replica 4 is accused after a restore, and gets only handovers to the end.

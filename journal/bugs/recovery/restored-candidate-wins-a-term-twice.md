@@ -44,4 +44,4 @@ Every other second election must still fail, and so must two final blocks at one
 
 ## Test
 
-`every_seed_that_is_known_to_fail_still_does` runs the seed, which is listed in `crates/sim/tests/failing/seeds.txt`.
+None. The seed fails at `59f1f8d7`. Later changes redrew it without touching the cause, so it is no longer in `crates/sim/tests/failing/seeds.txt`.

@@ -87,6 +87,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
 - [Fault seed 10809 is expected to fail](seed-10809.md).
+- [The seeds that are known to fail, under rules 5](seeds-under-rules-5.md).
 - [Tests changed for settlement and expiries under rules 5](settlement-under-rules-5.md).
 - [Tests changed for the shares of a gateway, and for the port's fuzz target](shares-of-a-gateway.md).
 - [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
