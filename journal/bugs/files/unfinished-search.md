@@ -17,7 +17,7 @@ Refusing at the half second was ruled out: every busy member would need `--late`
 
 ## Test
 
-[`unfinished_search_for_an_old_payment_pays_again`](../../../check/cases/unfinished_search_for_an_old_payment_pays_again.py).
+[`unfinished_search_for_an_old_payment_pays_again`](../../../check/cases/unfinished_search_for_an_old_payment_pays_again.py). What remains has no test. A first try found its original, since the span that has the lost block is read up to it, and one with 5,000 blocks between the two did not finish in eight minutes on busy cores.
 
 ## Cost
 
