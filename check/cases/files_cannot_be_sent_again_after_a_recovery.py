@@ -33,7 +33,9 @@ runs = [office.send("wages.csv", wages + "102,202,40.00\n", 1, f"{named} --count
 paid = office.gained(202)
 
 bonus = "from,to,amount\n103,203,1.00\n"
-option = ["--" + it for it in re.findall(r"after-recovery=\d+", office.send("bonus.csv", bonus, 1, "--message-id b")[1])]
+option = [
+    "--" + it for it in re.findall(r"after-recovery=\d+", office.send("bonus.csv", bonus, 1, "--message-id b")[1])
+]
 undated = " ".join(["--message-id b", *option[:1]])
 office.sent("bonus.csv", bonus, 1, undated)
 runs += [office.send("bonus.csv", bonus + "103,203,2.00\n", 1, undated)[0] for _ in range(3)]

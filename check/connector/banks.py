@@ -92,7 +92,9 @@ class Connector:
                 if line == b"\n":
                     if fields.get("data", "").startswith("<"):
                         validate(fields["data"])
-                    yield Event(fields.get("event", "").removeprefix("cursor"), fields.get("data", ""), fields["id"])
+                    kind = fields.get("event", "")
+                    assert kind != "cursor" or "follow=false" not in query, "a stream that ends has no such event"
+                    yield Event("" if kind == "cursor" else kind, fields.get("data", ""), fields["id"])
                     fields = {}
                 else:
                     name, _, value = line.decode(errors="replace").removesuffix("\n").partition(": ")

@@ -523,6 +523,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A list without its last line break swallowed the next revocation](recovery/list-without-a-last-line-break.md) | fixed |
 | [K34: A reader of the log that named no timeline joined two ledgers](recovery/log-without-a-timeline.md) | fixed |
 | [A restored peer or a late greeting made a sound replica give up its boot marker](recovery/lower-reading-passes-for-an-uptime.md) | fixed |
+| [A minority of wall clocks moves a machine's boot date, and a later restore loses a payment](recovery/minority-moves-the-boot-date.md) | fixed |
 | [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |

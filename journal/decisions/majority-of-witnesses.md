@@ -39,8 +39,10 @@ Any reading that shows lost time stops all counting, until such a majority contr
 - **One restored machine was acquitted by three sound peers that had been stopped for a night,** and lost a payment. Their readings allowed for 21 s of drift, so they could tell nothing, but they counted against the accuser. Release 0.4.0 counted so too.
   A witness now counts against an accuser only if its wall clock does not show lost time either. Treating every long absence as a reboot would also do, but would widen the stall to peers that never rebooted.
   `peers_that_cannot_tell_outvote_one_that_can.py`.
-- **A machine that booted with a wrong wall clock kept a wrong boot date,** so correcting that clock no longer ended the stall. One witness used to replace it. While no witness agrees with its own clock, it now saves a date on which a majority agrees. A first version took that of any two, and so let three wrong clocks stall it later. Demanding a majority in every case then restarted a machine whose short pauses had added up beside a bare majority, so two are still enough for a date that has left its own only in small steps.
+- **A machine that booted with a wrong wall clock kept a wrong boot date,** so correcting that clock no longer ended the stall. One witness used to replace it. While no witness agrees with its own clock, it now saves a date on which a majority agrees. A first version took that of any two, and so let three wrong clocks stall it later. Demanding a majority then restarted a machine whose short pauses had added up beside a bare majority, since no witness could acquit it.
   `corrected_wall_clock_does_not_end_the_stall.py`.
+- **Wall clocks that had been ahead made a later restore of the same length pass,** and [a payment was lost](../bugs/recovery/minority-moves-the-boot-date.md). That came of letting two peers move a date that had crept, for the short pauses.
+  Only a majority moves it now. A witness whose wall clock has left it only in small steps may still acquit.
 
 ## What it costs
 

@@ -22,6 +22,8 @@ It has logged the certificate by then, so its next start passes that block.
 
 Marking the log, so that 0.3.0 refuses to start on it, was rejected. It opens no history that already has such a block, and refuses a rollback that is promised to work.
 
+An independent test of an audit, a backup, two restores and three voters found no fault. It left one lead: all voters are upgraded at once when 0.3.0 has acknowledged that block, but none holds its certificate durably.
+
 ## Test
 
 [`rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded`](../../../check/cases/rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded.py) holds, and so does `a_history_is_replayed_wherever_its_voters_ended_rules_2`.

@@ -23,6 +23,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that demanded four copies](copies-become-parity.md).
 - [`--cut` without `--revoked`](cut-without-revoked.md).
 - [A trace's offers may have details](details-in-traces.md).
+- [The doctor of a search by id](doctor-of-found-payments.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
 - [Tests that the rule of doubt changed](doubt.md).
 - [Tests that changed when more doubtful amounts were refused](doubtful-amounts.md). Two unit tests of the CSV reader gave it files that are now refused.

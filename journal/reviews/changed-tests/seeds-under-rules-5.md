@@ -9,3 +9,5 @@ Rules 5 and the changes to the simulator redrew the seeds. No seed's number, and
 | `restored-memory` 106 | It passes. [Its limit](../../bugs/recovery/restored-candidate-wins-a-term-twice.md) stands, and has no test. |
 | Plain 914057828 | It passes. [Its bug](../../bugs/consensus/leader-refuses-its-own-date.md) is open, and has no test. |
 | Plain 914085347 | It passes. Its limit has a directed test. |
+
+An independent reading called this looser, since one bug and one limit have lost their tests.

@@ -120,12 +120,18 @@ struct Peer {
     borne_out: Option<Duration>,
     /// This machine's boot date by its wall clock, as a witness.
     boot_date: Option<BootDate>,
-    /// Whether that has left the one by this machine's wall clock only in small steps, if at all.
+    /// Whether that has left the saved one only in small steps, if at all, as it does with this machine's short pauses.
     has_crept: bool,
     /// Whether it is trusted and not in doubt.
     is_sound: bool,
     /// Its reading, until that is borne out.
     unproven: Option<Unproven>,
+}
+
+impl Peer {
+    fn creeps_to(&self, date: BootDate) -> bool {
+        self.has_crept && self.boot_date.is_some_and(|it| it.is_near(date))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -236,8 +242,9 @@ impl Doubt {
         let is_dated =
             dates.is_some_and(|(saved, it)| saved.admits(it) && saved.admits(own_boot_date));
         // An old reading allows for much drift, so it contradicts an accuser only if that peer's wall clock does too.
-        let may_acquit =
-            heartbeat.is_some() && dates.is_none_or(|(saved, it)| !saved.is_overtaken_by(it));
+        let has_crept = boot_date.is_some_and(|it| self.peers[from.index()].creeps_to(it));
+        let may_acquit = heartbeat.is_some()
+            && (has_crept || dates.is_none_or(|(saved, it)| !saved.is_overtaken_by(it)));
         let is_witness = self.knows(from);
         match &mut self.accusation {
             Some(it) if answered < Some(it.since) || it.accusers.contains(from) => {}
@@ -267,18 +274,16 @@ impl Doubt {
         }
     }
 
-    /// Proposes this machine's own boot date if any witness agrees with it, and otherwise one on which a majority does.
-    /// Two are enough for one that has crept away, as it does with this machine's short pauses.
+    /// Proposes a boot date on which a majority's wall clocks agree. Fewer can renew the saved one, but not move it.
     fn note_boot_date(
         &mut self,
         from: ReplicaId,
         (theirs, own): (BootDate, BootDate),
         now: Duration,
     ) {
-        let peer = &mut self.peers[from.index()];
-        let is_small_step = peer.boot_date.is_some_and(|it| it.is_near(theirs));
-        let has_crept = own.is_near(theirs) || peer.has_crept && is_small_step;
-        (peer.boot_date, peer.has_crept) = (Some(theirs), has_crept);
+        let (saved, peer) = (self.witnesses.boot_date(own.at_ms), &mut self.peers[from.index()]);
+        peer.has_crept = saved.is_some_and(|it| it.is_near(theirs)) || peer.creeps_to(theirs);
+        peer.boot_date = Some(theirs);
         let agreeing = |date: BootDate| {
             let in_touch = self.voters.iter().filter(|id| self.is_in_touch(*id, now));
             in_touch
@@ -286,11 +291,14 @@ impl Doubt {
                 .filter(|it| date.is_near(*it))
                 .count()
         };
-        let date = if agreeing(own) > 0 {
+        let quorum = self.voters.quorum();
+        let date = if agreeing(own) + 1 >= quorum {
             Some(own)
+        } else if agreeing(theirs) >= quorum {
+            Some(theirs)
         } else {
-            let needed = if has_crept { 2 } else { self.voters.quorum() };
-            (agreeing(theirs) >= needed).then_some(theirs)
+            let renewed = BootDate { ms: saved.unwrap_or(own).ms, ..own };
+            (renewed.is_near(own) && agreeing(own) > 0).then_some(renewed)
         };
         self.next_date = self.next_date.or(date.map(|it| (now, it)));
     }

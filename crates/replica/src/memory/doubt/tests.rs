@@ -205,6 +205,23 @@ fn three_wrong_wall_clocks_do_not_replace_its_boot_date() {
 }
 
 #[test]
+fn a_minority_of_wall_clocks_that_creep_does_not_move_its_boot_date() {
+    for (kinds, is_own_wrong) in
+        [([Kind::Witness; 3], false), ([Kind::Twin, Kind::Witness, Kind::Witness], true)]
+    {
+        let (mut machine, peers) =
+            (Machine::sound(7), Vec::from_iter((1..).map(ReplicaId).zip(kinds)));
+        for _ in 0..100 {
+            *if is_own_wrong { &mut machine.own_wall_ms } else { &mut machine.peers_wall_ms } +=
+                100;
+            assert!(machine.beat(&peers));
+        }
+        let saved = machine.doubt.witnesses.boot_date_ms;
+        assert!(saved.is_some_and(|ms| ms.abs() <= 500), "{saved:?}");
+    }
+}
+
+#[test]
 fn a_long_wait_in_doubt_does_not_pass_for_drift() {
     let peers = Vec::from_iter((1..4).map(|id| (ReplicaId(id), Kind::Rebooted)));
     let beats = (4 * HOUR_MS / BEAT_MS) as usize;

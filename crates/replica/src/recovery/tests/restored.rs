@@ -296,8 +296,20 @@ fn a_peer_that_has_had_only_the_forgotten_vote_proves_the_restore() {
 
 /// Three reboot in turn while the fourth replica is away. Their raw clocks go on, or start again from `uptime`.
 fn with_rebooted_peers(uptime: Option<Duration>) -> (Cluster, Vec<usize>) {
+    with_peers_that_rebooted_behind(uptime, Duration::ZERO)
+}
+
+/// Likewise, but their wall clocks are behind the others' by `lag` from before the first reboot.
+fn with_peers_that_rebooted_behind(
+    uptime: Option<Duration>,
+    lag: Duration,
+) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::serving();
     let ids = cluster.by_role();
+    if !lag.is_zero() {
+        ids[..4].iter().for_each(|id| cluster.wall_leads[*id] += lag);
+        cluster.run(ALL, 3 * SECOND);
+    }
     for id in &ids[4..] {
         cluster.reboot(*id);
         let uptime = uptime.unwrap_or(cluster.clocks[*id]);
@@ -366,11 +378,21 @@ fn a_rebooted_peer_whose_wall_clock_hides_the_loss_speaks_for_no_other() {
     assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
 }
 
-/// They went wrong while a majority still bore those peers out, so the peers have no doubt of themselves.
+/// They were wrong from their boots on, so the peers have no doubt of themselves.
 #[test]
 #[should_panic(expected = "a final block is lost")]
 fn a_restored_machine_makes_no_majority_with_rebooted_peers_whose_wall_clocks_have_all_lost_as_much()
  {
+    let misled = || with_peers_that_rebooted_behind(Some(Duration::ZERO), 3 * SECOND);
+    let (mut cluster, ids) = misled();
+    finalize_without_the_last_three(&mut cluster, &ids);
+    cluster.restore_from(misled().0, ids[3]);
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(!cluster.serve(&ids[4..5]), "a final block is lost");
+}
+
+#[test]
+fn rebooted_peers_whose_wall_clocks_go_back_beside_three_right_ones_count_no_restored_machine() {
     let misled = || {
         let (mut cluster, ids) = with_rebooted_peers(Some(Duration::ZERO));
         ids[4..].iter().for_each(|id| cluster.wall_leads[*id] -= 3 * SECOND);
