@@ -1,12 +1,17 @@
 //! The open offers, and their index by id and by deadline.
 //!
-//! Offers that one payer made in one block with one lifetime expire together, and form a *cohort*, which lists their slots.
+//! Offers that were made in one block with one lifetime expire together, and form a *cohort*, which lists their slots.
 //! An offer that ends leaves a gap in that list. So making or ending one takes constant time, and only a new or an
-//! emptied cohort touches its payer's ordered map of deadlines.
+//! emptied list touches an ordered map of deadlines.
+//!
+//! Expiries are shared among the payers, which takes a list for each payer in each cohort. But nearly all offers are
+//! answered in time, and among thousands of payers those lists would be a quarter of the rules' work. So a cohort
+//! begins as one *mixed* list, and is split by payer only if it falls due.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     iter::repeat_n,
+    mem,
 };
 
 use kestrel_types::{BLOCK_OFFER_EXPIRIES_MAX, Elapsed, Height, Reference, RulesVersion};
@@ -15,11 +20,17 @@ use serde::{Deserialize, Serialize};
 use crate::{
     id_index::{IdHash, IdIndex, IdKey},
     rows::leaf,
-    storage::{Index, NO_SLOT, Row, Slot, Table, prefetch},
+    storage::{Index, NO_SLOT, Row, Slot, Table, fetching_ahead, prefetch},
 };
 
 /// A deadline, and the block that made the offers. No cohort is larger than a block.
 type Cohort = (Elapsed, Height);
+
+/// The most offers in mixed lists, all of which one block may have to split. Further ones go to their payers' lists at once.
+const MIXED_OFFERS_MAX: usize = if cfg!(test) { 100 } else { 1 << 20 };
+
+/// Stands for the payer of a mixed list.
+const MIXED: Slot = Slot::MAX;
 
 /// An open offer, in two lines of the cache.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -68,11 +79,15 @@ impl Row for OfferRow {
 #[derive(Default)]
 pub(crate) struct OfferIndex {
     pub(crate) by_name: IdIndex,
-    /// By the payer's slot among the members: the number of each cohort's list.
+    /// The number of each cohort's mixed list.
+    mixed: BTreeMap<Cohort, u32>,
+    /// How many offers those hold.
+    mixed_offers: usize,
+    /// By the payer's slot among the members: the number of its own list in each cohort.
     deadlines: Vec<BTreeMap<Cohort, u32>>,
     /// Each payer's first cohort.
     firsts: BTreeSet<(Cohort, Slot)>,
-    /// The entry of `deadlines` that was last looked up.
+    /// The entry of `mixed` or `deadlines` that was last looked up.
     recent: Option<((Cohort, Slot), u32)>,
     lists: Vec<List>,
     /// The numbers of the lists that no cohort has.
@@ -90,6 +105,7 @@ struct List {
     slots: Vec<Slot>,
     /// How many are not gaps.
     len: usize,
+    is_mixed: bool,
 }
 
 /// So many of one payer's cohort, of those with the lowest ids.
@@ -102,7 +118,8 @@ struct Portion<'a> {
 
 impl OfferIndex {
     pub(crate) fn first_expiry(&self) -> Option<Elapsed> {
-        self.firsts.first().map(|((expires, _), _)| *expires)
+        let firsts = [self.firsts.first().map(|(cohort, _)| cohort), self.mixed.keys().next()];
+        firsts.into_iter().flatten().map(|(expires, _)| *expires).min()
     }
 
     /// Starts to fetch what the end of the offer at `slot` needs, besides its bucket.
@@ -117,17 +134,50 @@ impl OfferIndex {
         self.counts.get(payer as usize).copied().unwrap_or(0)
     }
 
+    /// Adds an offer to its cohort's list for this payer, which may be [`MIXED`].
+    #[inline(always)]
+    fn enlist(&mut self, cohort: Cohort, payer: Slot, slot: Slot) {
+        let number = match self.recent {
+            Some((recent, number)) if recent == (cohort, payer) => number,
+            _ => self.list_of(cohort, payer),
+        };
+        let list = &mut self.lists[number as usize];
+        *grown(&mut self.places, slot) = (number, list.slots.len() as u32);
+        list.slots.push(slot);
+        list.len += 1;
+        self.mixed_offers += usize::from(list.is_mixed);
+    }
+
     /// The number of a cohort's list, which may be new.
     fn list_of(&mut self, cohort: Cohort, payer: Slot) -> u32 {
         let first = self.first_of(payer);
-        let number = *grown(&mut self.deadlines, payer).entry(cohort).or_insert_with(|| {
+        let lists = if payer == MIXED { &mut self.mixed } else { grown(&mut self.deadlines, payer) };
+        let number = *lists.entry(cohort).or_insert_with(|| {
             self.spare.pop().unwrap_or_else(|| {
                 self.lists.push(List::default());
                 self.lists.len() as u32 - 1
             })
         });
+        self.lists[number as usize].is_mixed = payer == MIXED;
         self.update_first(payer, first);
         self.recent.insert(((cohort, payer), number)).1
+    }
+
+    /// Moves the offers of the mixed lists whose time has come to their payers' own.
+    fn split_due(&mut self, rows: &[OfferRow], now: Elapsed) {
+        let (mut due, row) = (Vec::new(), |slot: &Slot| &rows[*slot as usize]);
+        while let Some(first) = self.mixed.first_entry().filter(|it| it.key().0 <= now) {
+            let (cohort, number) = first.remove_entry();
+            let List { mut slots, len, .. } = mem::take(&mut self.lists[number as usize]);
+            (self.mixed_offers, self.recent) = (self.mixed_offers - len, None);
+            self.spare.push(number);
+            slots.retain(|slot| *slot != NO_SLOT);
+            let slots = fetching_ahead(&slots, |slot| prefetch(&row(slot).name.0));
+            due.extend(slots.map(|slot| (row(slot).name.0, cohort, *slot)));
+        }
+        // One payer's map is then in the cache for all its cohorts.
+        due.sort_by_key(|(payer, ..)| *payer);
+        due.into_iter().for_each(|(payer, cohort, slot)| self.enlist(cohort, payer, slot));
     }
 
     fn first_of(&self, payer: Slot) -> Option<(Cohort, Slot)> {
@@ -195,16 +245,21 @@ impl OfferIndex {
     /// Closes the gaps of a list, or a few offers that last long could hold much memory.
     #[cold]
     fn shrink(&mut self, (cohort, payer): (Cohort, Slot), number: u32) {
-        let slots = &mut self.lists[number as usize].slots;
+        let List { slots, is_mixed, .. } = &mut self.lists[number as usize];
         *slots = slots.iter().copied().filter(|slot| *slot != NO_SLOT).collect();
         (0..).zip(&*slots).for_each(|(position, slot)| self.places[*slot as usize].1 = position);
-        if slots.is_empty() {
+        if !slots.is_empty() {
+            return;
+        }
+        if *is_mixed {
+            self.mixed.remove(&cohort);
+        } else {
             let first = self.first_of(payer);
             self.deadlines[payer as usize].remove(&cohort);
             self.update_first(payer, first);
-            self.spare.push(number);
-            self.recent = None;
         }
+        self.spare.push(number);
+        self.recent = None;
     }
 }
 
@@ -213,14 +268,8 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
     fn insert(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.insert(name, slot);
         *grown(&mut self.counts, name.0) += 1;
-        let number = match self.recent {
-            Some((recent, number)) if recent == (cohort, name.0) => number,
-            _ => self.list_of(cohort, name.0),
-        };
-        let list = &mut self.lists[number as usize];
-        *grown(&mut self.places, slot) = (number, list.slots.len() as u32);
-        list.slots.push(slot);
-        list.len += 1;
+        let payer = if self.mixed_offers < MIXED_OFFERS_MAX { MIXED } else { name.0 };
+        self.enlist(cohort, payer, slot);
     }
 
     #[inline(always)]
@@ -231,6 +280,7 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
         let list = &mut self.lists[number as usize];
         list.slots[position as usize] = NO_SLOT;
         list.len -= 1;
+        self.mixed_offers -= usize::from(list.is_mixed);
         if list.len * 16 < list.slots.len() {
             self.shrink((cohort, name.0), number);
         }
@@ -260,7 +310,9 @@ impl Table<OfferRow> {
     }
 
     /// The offers that a block of these rules expires, by their deadlines, their blocks and their names.
-    pub(crate) fn due(&self, now: Elapsed, version: RulesVersion) -> Vec<IdKey> {
+    pub(crate) fn due(&mut self, now: Elapsed, version: RulesVersion) -> Vec<IdKey> {
+        let (rows, index) = self.rows_and_index();
+        index.split_due(rows, now);
         let portions = if version >= RulesVersion::V5 {
             self.slots().shared(now, BLOCK_OFFER_EXPIRIES_MAX)
         } else {
@@ -275,5 +327,62 @@ impl Table<OfferRow> {
             due[start..].sort_unstable();
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{PaymentId, merkle::Domain};
+    use rand::{prelude::*, rngs::StdRng};
+
+    use super::*;
+    use crate::storage::AnyTable;
+
+    fn offer(payer: Slot, id: u128, expires: u64, made_at: u64) -> OfferRow {
+        let name = (payer, PaymentId(id.to_be_bytes()));
+        OfferRow { name, expires: Elapsed(expires), made_at: Height(made_at), ..Default::default() }
+    }
+
+    #[test]
+    fn offers_that_are_answered_in_time_take_one_list_for_each_block() {
+        let mut table = Table::<OfferRow>::default();
+        for height in 0..20 {
+            (0..40).for_each(|payer| _ = table.push(offer(payer, height.into(), 1000, height)));
+            assert!(table.due(Elapsed(height), RulesVersion::V5).is_empty());
+            while let Some(old) = table.rows().iter().position(|it| it.made_at.0 < height) {
+                table.swap_remove(old as Slot);
+            }
+        }
+        assert_eq!(table.slots().lists.len(), 2);
+    }
+
+    #[test]
+    fn the_same_offers_are_due_whichever_lists_hold_them() {
+        let (mut table, random) = (Table::<OfferRow>::default(), &mut StdRng::seed_from_u64(1));
+        let mut was_full = false;
+        for now in 0..2000 {
+            let mut expected = Vec::from_iter(table.rows().iter().filter(|it| it.expires.0 <= now));
+            expected.sort_by_key(|it| (it.expires, it.made_at, it.name));
+            let expected = Vec::from_iter(expected.iter().map(|it| it.name));
+            let version = [RulesVersion::V4, RulesVersion::V5][now as usize % 2];
+            assert_eq!(table.due(Elapsed(now), version), expected);
+            for name in expected.into_iter().filter(|_| random.random_bool(0.7)) {
+                table.swap_remove(table.find(name).unwrap());
+            }
+            for _ in 0..random.random_range(0..5 + now % 200 / 5) {
+                let expires = now + 5 * random.random_range(1..5);
+                table.push(offer(random.random_range(0..5), random.random(), expires, now));
+            }
+            was_full |= table.slots().mixed_offers == MIXED_OFFERS_MAX;
+            for _ in 0..table.rows().len() / 20 {
+                table.swap_remove(random.random_range(..table.rows().len()) as Slot);
+            }
+            _ = table.commit(Domain([0; 32]), false);
+            if random.random_bool(0.2) { table.undo() } else { table.finalize() }
+            let first = table.rows().iter().map(|it| it.expires).min();
+            assert_eq!(table.slots().first_expiry(), first);
+            assert!(table.slots().mixed_offers <= MIXED_OFFERS_MAX);
+        }
+        assert!(was_full);
     }
 }
