@@ -12,6 +12,7 @@ use std::{
     thread::{self, Thread},
 };
 
+use kestrel_types::Height;
 use parking_lot::{Mutex, MutexGuard};
 
 thread_local!(static IS_HELPER: Cell<bool> = const { Cell::new(false) });
@@ -21,7 +22,8 @@ pub(crate) struct Helpers(Arc<Mutex<Queue>>);
 
 #[derive(Default)]
 struct Queue {
-    jobs: VecDeque<Box<dyn FnOnce() + Send>>,
+    /// By rising height.
+    jobs: VecDeque<(Height, Box<dyn FnOnce() + Send>)>,
     /// The last to fall asleep is woken first, since its caches are warmest.
     sleepers: Vec<Thread>,
     is_closed: bool,
@@ -42,10 +44,12 @@ impl Helpers {
         IS_HELPER.get()
     }
 
-    /// Jobs begin in the order in which they were given.
-    pub(crate) fn spawn(&self, job: impl FnOnce() + Send + 'static) {
+    /// Jobs begin in the order of their blocks' heights, and then in that in which they were given. So no header waits for
+    /// the preparation of a backlog.
+    pub(crate) fn spawn(&self, height: Height, job: impl FnOnce() + Send + 'static) {
         let mut queue = self.0.lock();
-        queue.jobs.push_back(Box::new(job));
+        let position = queue.jobs.partition_point(|(earlier, _)| *earlier <= height);
+        queue.jobs.insert(position, (height, Box::new(job)));
         let sleeper = queue.sleepers.pop();
         drop(queue);
         sleeper.iter().for_each(Thread::unpark);
@@ -64,7 +68,7 @@ fn serve(queue: &Mutex<Queue>) {
     IS_HELPER.set(true);
     let (me, mut queue) = (thread::current(), queue.lock());
     loop {
-        if let Some(job) = queue.jobs.pop_front() {
+        if let Some((_, job)) = queue.jobs.pop_front() {
             // The ledger would otherwise wait for the job's result for ever.
             if MutexGuard::unlocked(&mut queue, || catch_unwind(AssertUnwindSafe(job))).is_err() {
                 std::process::abort();
@@ -91,12 +95,25 @@ mod tests {
         let barrier = Arc::new(Barrier::new(3));
         for nth in 0..300 {
             let (barrier, done) = (barrier.clone(), done.clone());
-            helpers.spawn(move || done.send(barrier.wait()).unwrap());
+            helpers.spawn(Height(0), move || done.send(barrier.wait()).unwrap());
             if nth < 150 && nth % 3 == 2 {
                 assert_eq!(finished.iter().take(3).count(), 3);
             }
         }
         drop((helpers, done));
         assert_eq!(finished.iter().count(), 150);
+    }
+
+    #[test]
+    fn the_lowest_blocks_work_goes_first() {
+        let (helpers, (done, finished)) = (Helpers::start(1).unwrap(), mpsc::channel());
+        let (release, held) = mpsc::channel();
+        helpers.spawn(Height(0), move || held.recv().unwrap());
+        for (nth, height) in [3, 4, 1, 3, 2].into_iter().enumerate() {
+            let done = done.clone();
+            helpers.spawn(Height(height), move || done.send(nth).unwrap());
+        }
+        release.send(()).unwrap();
+        assert_eq!(Vec::from_iter(finished.iter().take(5)), [2, 4, 0, 3, 1]);
     }
 }

@@ -151,7 +151,8 @@ impl OfferIndex {
     /// The number of a cohort's list, which may be new.
     fn list_of(&mut self, cohort: Cohort, payer: Slot) -> u32 {
         let first = self.first_of(payer);
-        let lists = if payer == MIXED { &mut self.mixed } else { grown(&mut self.deadlines, payer) };
+        let lists =
+            if payer == MIXED { &mut self.mixed } else { grown(&mut self.deadlines, payer) };
         let number = *lists.entry(cohort).or_insert_with(|| {
             self.spare.pop().unwrap_or_else(|| {
                 self.lists.push(List::default());
@@ -378,7 +379,11 @@ mod tests {
                 table.swap_remove(random.random_range(..table.rows().len()) as Slot);
             }
             _ = table.commit(Domain([0; 32]), false);
-            if random.random_bool(0.2) { table.undo() } else { table.finalize() }
+            if random.random_bool(0.2) {
+                table.undo()
+            } else {
+                table.finalize()
+            }
             let first = table.rows().iter().map(|it| it.expires).min();
             assert_eq!(table.slots().first_expiry(), first);
             assert!(table.slots().mixed_offers <= MIXED_OFFERS_MAX);

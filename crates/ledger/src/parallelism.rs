@@ -1,5 +1,6 @@
 //! Sharing work among threads, but only as many as it pays for.
 
+use kestrel_types::Height;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
@@ -37,10 +38,10 @@ impl Pool {
         self.has_threads() && Helpers::is_current()
     }
 
-    /// Has one of its threads do `work`, or does it at once if it has none.
-    pub(crate) fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+    /// Has one of its threads do `work`, or does it at once if it has none. Work for a lower `height` goes first.
+    pub(crate) fn spawn(&self, height: Height, work: impl FnOnce() + Send + 'static) {
         match &self.0 {
-            Some((_, helpers)) => helpers.spawn(work),
+            Some((_, helpers)) => helpers.spawn(height, work),
             None => work(),
         }
     }

@@ -34,7 +34,7 @@ impl Ledger {
             }
         }
         // Freeing decoded blocks would take a good part of the executing thread's time.
-        self.pool.spawn(|| drop(results));
+        self.pool.spawn(self.final_header().height, || drop(results));
         self.finalize(self.tip().height);
         Ok(Ok(()))
     }

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use hashbrown::HashMap;
 use kestrel_ed25519::{Rule, Signed, Verifier};
-use kestrel_types::{Batch, Body, ClusterId, Credential, Digest, Identity, MemberId};
+use kestrel_types::{Batch, Body, ClusterId, Credential, Digest, Height, Identity, MemberId};
 use parking_lot::RwLock;
 
 use crate::{parallelism::Pool, stages::Task, state::State};
@@ -66,12 +66,12 @@ impl Signers {
     pub(crate) fn prepare_tables(&self, pool: &Pool) {
         if pool.has_threads() {
             let keys = Vec::from_iter(self.known.read().values().map(|signer| signer.key));
-            pool.spawn(|| Verifier::shared().prepare(keys));
+            pool.spawn(Height(0), || Verifier::shared().prepare(keys));
         }
     }
 
     /// Cuts a block's checks into pieces, and offers them to the pool. It waits for nothing.
-    pub(crate) fn begin(&self, body: &Arc<Body>, pool: &Pool) -> PendingChecks {
+    pub(crate) fn begin(&self, body: &Arc<Body>, height: Height, pool: &Pool) -> PendingChecks {
         if self.presumes_valid {
             return PendingChecks::default();
         }
@@ -81,7 +81,7 @@ impl Signers {
             let (signers, body) = (self.clone(), body.clone());
             let task = Task::new(move || signers.check(&body.batches[piece]));
             if is_shared {
-                task.offer(pool);
+                task.offer(pool, height);
             }
             task
         };

@@ -6,18 +6,18 @@ use std::{
     time::Duration,
 };
 
-use kestrel_ledger::{FinalState, Genesis, Ledger, QueuedBlock};
+use kestrel_ledger::{FinalState, Genesis, Ledger, Lookahead};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob};
 use kestrel_store::snapshot::SealProof;
 use kestrel_types::{
-    Executed, FinalBlock, Finality, Globals, Header, Height, RulesSet, Term, TimeState,
+    Block, Executed, FinalBlock, Finality, Globals, Header, Height, RulesSet, Term, TimeState,
 };
 
 use crate::{
     ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Staged, Work, Worker,
 };
 
-/// It looks for new jobs after executing this much. Another thread can decode a block only once it has been seen.
+/// It looks for new jobs after executing this much, so that no finalization waits behind a backlog.
 const ROUND_BYTES_MAX: usize = 32 << 10;
 
 /// The replica is told whenever the ledger has grown by this many accounts.
@@ -49,15 +49,11 @@ pub struct ExecutionWorker {
     accounts: usize,
     slowdown: Duration,
     outlet: Option<Outlet>,
-    queue: VecDeque<Queued>,
+    queue: VecDeque<ExecutionWork>,
+    upcoming: Lookahead,
     /// A block that counts as still executing until `busy_until`.
     unreported: Option<(Arc<Executed>, TimeState)>,
     busy_until: Duration,
-}
-
-enum Queued {
-    Block(QueuedBlock),
-    Other(ExecutionWork),
 }
 
 impl ExecutionWorker {
@@ -82,6 +78,7 @@ impl ExecutionWorker {
             schedule: options.schedule,
             slowdown: options.slowdown,
             queue: VecDeque::new(),
+            upcoming: Lookahead::default(),
             outlet: None,
             unreported: None,
             busy_until: Duration::ZERO,
@@ -93,6 +90,11 @@ impl ExecutionWorker {
     pub fn stream_to(&mut self, outlet: Outlet) -> bool {
         self.outlet = self.slowdown.is_zero().then_some(outlet);
         self.outlet.is_some()
+    }
+
+    /// Where its host should announce each block before queueing it, so that other threads can prepare that meanwhile.
+    pub fn lookahead(&self) -> Lookahead {
+        self.upcoming.clone()
     }
 
     /// The final state.
@@ -167,11 +169,8 @@ impl ExecutionWorker {
         }
     }
 
-    fn execute(&mut self, block: QueuedBlock, now: Duration) {
-        let upcoming = self.queue.iter_mut().filter_map(|queued| match queued {
-            Queued::Block(block) => Some(block),
-            Queued::Other(_) => None,
-        });
+    fn execute(&mut self, block: Block, now: Duration) {
+        let upcoming = &self.upcoming;
         if let Some(outlet) = self.outlet.clone() {
             let report = move |executed, time_state| outlet(Event::Executed(executed, time_state));
             _ = self.ledger.apply(block, upcoming, self.supported_rules, report);
@@ -192,7 +191,7 @@ impl ExecutionWorker {
         out: &mut dyn FnMut(Work),
     ) -> Result<(), Fatal> {
         match work {
-            ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block.into(), now),
+            ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block, now),
             ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
             ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
                 for job in self.finalize(&blocks) {
@@ -261,20 +260,22 @@ impl ExecutionWorker {
         let mut position = self.queue.len();
         if let ExecutionWork::Job(ExecutionJob::Finalize(blocks)) = &job {
             let last = blocks.last().map(|it| it.executed.header.height);
-            let is_later =
-                |it: &&Queued| matches!(it, Queued::Block(it) if Some(it.height()) > last);
+            let is_later = |it: &&_| block_of(it).is_some_and(|it| Some(it.id.height) > last);
             position -= self.queue.iter().rev().take_while(is_later).count();
         }
-        let queued = match job {
-            ExecutionWork::Job(ExecutionJob::Execute(block)) => Queued::Block(block.into()),
-            other => Queued::Other(other),
-        };
-        self.queue.insert(position, queued);
+        self.queue.insert(position, job);
     }
 
     /// Forgets the queued blocks that a rollback to this height would only undo.
     fn skip_above(&mut self, height: Height) {
-        self.queue.retain(|queued| !matches!(queued, Queued::Block(it) if it.height() > height));
+        self.queue.retain(|job| block_of(job).is_none_or(|it| it.id.height <= height));
+    }
+}
+
+fn block_of(job: &ExecutionWork) -> Option<&Block> {
+    match job {
+        ExecutionWork::Job(ExecutionJob::Execute(block)) => Some(block),
+        _ => None,
     }
 }
 
@@ -308,18 +309,12 @@ impl Worker for ExecutionWorker {
             if let Some((executed, time_state)) = self.unreported.take() {
                 out(Work::Replica(Event::Executed(executed, time_state)));
             }
-            match self.queue.pop_front() {
-                None => return Ok(None),
-                Some(Queued::Other(work)) => self.handle(work, now, out)?,
-                Some(block @ Queued::Block(_)) if bytes >= ROUND_BYTES_MAX => {
-                    self.queue.push_front(block);
-                    return Ok(Some(now));
-                }
-                Some(Queued::Block(block)) => {
-                    bytes += block.bytes();
-                    self.execute(block, now);
-                }
+            if bytes >= ROUND_BYTES_MAX && self.queue.front().and_then(block_of).is_some() {
+                return Ok(Some(now));
             }
+            let Some(job) = self.queue.pop_front() else { return Ok(None) };
+            bytes += block_of(&job).map_or(0, |block| block.bytes.len());
+            self.handle(job, now, out)?;
         }
         Ok(Some(self.busy_until))
     }

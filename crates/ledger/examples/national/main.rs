@@ -18,7 +18,7 @@ use std::{
 };
 
 use clap::Parser;
-use kestrel_ledger::{Checkpoint, Ledger, Options, QueuedBlock};
+use kestrel_ledger::{Checkpoint, Ledger, Lookahead, Options};
 use kestrel_types::{Block, Effect, Height, ID_ROWS_MAX, Outcome, RulesSet};
 use rustix::time::{ClockId, clock_gettime};
 use traffic::Traffic;
@@ -146,8 +146,15 @@ fn run(ledger: &mut Ledger, args: &Args, blocks: impl Iterator<Item = Block>, pa
     let (lag, (sender, results)) = (FINAL_AFTER_US / args.block_us, mpsc::channel());
     let gap = Duration::from_micros(args.block_us).mul_f64(pace);
     let (began, before) = (Instant::now(), clocks());
-    let mut queue =
-        VecDeque::from_iter((0..).map(|nth| began + gap * nth).zip(blocks.map(QueuedBlock::from)));
+    let (upcoming, (arrive, arrived)) = (Lookahead::default(), mpsc::channel());
+    let (blocks, announced) = (Vec::from_iter(blocks), upcoming.clone());
+    thread::spawn(move || {
+        for (due, block) in (0..).map(|nth| began + gap * nth).zip(blocks) {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            announced.announce(&block);
+            _ = arrive.send((due, block));
+        }
+    });
     let history = thread::Builder::new().name("history".into()).spawn(move || {
         let mut turn = Turn { requests: 0, settled: 0, times: before, latencies: Vec::new() };
         let mut kept = VecDeque::<std::sync::Arc<kestrel_types::Executed>>::new();
@@ -162,12 +169,10 @@ fn run(ledger: &mut Ledger, args: &Args, blocks: impl Iterator<Item = Block>, pa
         }
         turn
     });
-    while let Some((due, block)) = queue.pop_front() {
-        thread::sleep(due.saturating_duration_since(Instant::now()));
-        let (now, height, sender) = (Instant::now(), block.height(), sender.clone());
-        let arrived = queue.iter_mut().take_while(|(due, _)| *due <= now).map(|(_, block)| block);
+    for (due, block) in arrived {
+        let (height, sender) = (block.id.height, sender.clone());
         let report = move |executed, _| _ = sender.send((executed, due.elapsed()));
-        ledger.apply(block, arrived, RulesSet::KNOWN, report).expect("the rules are known");
+        ledger.apply(block, &upcoming, RulesSet::KNOWN, report).expect("the rules are known");
         ledger.finalize(Height(height.0.saturating_sub(lag)));
     }
     drop(sender);

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use kestrel_types::{Block, Body, Height, MemberId, RulesVersion};
+use kestrel_types::{Block, Body, MemberId, RulesVersion};
 
-use super::{Task, forecast::Forecast};
+use super::forecast::Forecast;
 use crate::{
     parallelism::Pool,
     signatures::{PendingChecks, Signers},
@@ -28,53 +28,10 @@ pub(crate) struct Preparer {
 }
 
 impl Prepared {
-    fn new(block: &Block, rules: RulesVersion, preparer: &Preparer) -> Self {
+    pub(super) fn new(block: &Block, rules: RulesVersion, preparer: &Preparer) -> Self {
         let Preparer { directory, members, signers, pool } = preparer;
         let body = Arc::new(block.open(rules));
-        let signatures = signers.begin(&body, pool);
+        let signatures = signers.begin(&body, block.id.height, pool);
         Self { forecast: Forecast::new(&body, directory, members), body, signatures }
-    }
-}
-
-/// A block that waits for its turn to be applied, and may be prepared meanwhile.
-pub struct QueuedBlock {
-    block: Block,
-    /// With the rules that it is read by. Those are a guess until its parent has been applied.
-    ahead: Option<(RulesVersion, Task<Prepared>)>,
-}
-
-impl From<Block> for QueuedBlock {
-    fn from(block: Block) -> Self {
-        Self { block, ahead: None }
-    }
-}
-
-impl QueuedBlock {
-    /// Its place in the log.
-    pub fn height(&self) -> Height {
-        self.block.id.height
-    }
-
-    /// The size of the block.
-    pub fn bytes(&self) -> usize {
-        self.block.bytes.len()
-    }
-
-    /// Has another thread prepare it, unless that has been asked already.
-    pub(crate) fn prepare_ahead(&mut self, rules: RulesVersion, preparer: &Preparer) {
-        self.ahead.get_or_insert_with(|| {
-            let (block, own) = (self.block.clone(), preparer.clone());
-            let task = Task::new(move || Prepared::new(&block, rules, &own));
-            task.offer(&preparer.pool);
-            (rules, task)
-        });
-    }
-
-    pub(crate) fn prepare(self, rules: RulesVersion, preparer: &Preparer) -> (Block, Prepared) {
-        let prepared = match self.ahead {
-            Some((guessed, task)) if guessed == rules => task.finish(),
-            _ => Prepared::new(&self.block, rules, preparer),
-        };
-        (self.block, prepared)
     }
 }

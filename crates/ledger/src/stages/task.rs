@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc};
 
+use kestrel_types::Height;
 use parking_lot::Mutex;
 
 use crate::parallelism::Pool;
@@ -24,10 +25,10 @@ impl<T: Send + 'static> Task<T> {
         Self(Arc::new(Mutex::new(State::Waiting(Box::new(work)))))
     }
 
-    /// Lets a thread of the pool begin it.
-    pub(crate) fn offer(&self, pool: &Pool) {
+    /// Lets a thread of the pool begin it, for the block at this height.
+    pub(crate) fn offer(&self, pool: &Pool, height: Height) {
         let shared = Arc::clone(&self.0);
-        pool.spawn(move || {
+        pool.spawn(height, move || {
             let mut state = shared.lock();
             *state = match mem::replace(&mut *state, State::Taken) {
                 State::Waiting(work) => State::Done(work()),

@@ -1,8 +1,8 @@
 //! Checkpoints hold still, and restoring takes nothing on trust.
 
-use std::{collections::VecDeque, sync::mpsc};
+use std::sync::mpsc;
 
-use kestrel_ledger::{Checkpoint, Manifest, Options, QueuedBlock, Restore, RestoreError};
+use kestrel_ledger::{Checkpoint, Lookahead, Manifest, Options, Restore, RestoreError};
 use kestrel_model::Shape;
 use kestrel_types::{AccountId, ClusterId, Digest, Height, RulesSet, codec};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -206,9 +206,10 @@ fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
                     plain.finalize(plain.tip().height);
                     continue;
                 }
-                let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
-                while let Some(block) = queue.pop_front() {
-                    ledger.apply(block, queue.iter_mut(), RulesSet::KNOWN, |_, _| ()).unwrap();
+                let upcoming = Lookahead::default();
+                blocks.iter().for_each(|block| upcoming.announce(block));
+                for block in blocks {
+                    ledger.apply(block, &upcoming, RulesSet::KNOWN, |_, _| ()).unwrap();
                 }
                 let height = rng.random_range(plain.final_header().height.0..=plain.tip().height.0);
                 let is_undone = rng.random_bool(0.3);

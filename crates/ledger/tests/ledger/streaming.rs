@@ -1,10 +1,10 @@
 //! Blocks may be undone, made final and read beneath at any moment, whichever stage they have reached.
 
-use std::{collections::VecDeque, sync::mpsc};
+use std::sync::mpsc;
 
-use kestrel_ledger::QueuedBlock;
+use kestrel_ledger::Lookahead;
 use kestrel_model::Shape;
-use kestrel_types::{AccountId, Height, RulesSet};
+use kestrel_types::{AccountId, Block, Height, RulesSet};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{chunks, start};
@@ -18,15 +18,23 @@ fn a_stream_gives_what_one_block_at_a_time_does() {
         let (mut traffic, mut stream, _) = start(seed, MIXED, 2 + seed as usize % 4);
         let (mut plain, mut rng) = (start(seed, MIXED, 1).1, StdRng::seed_from_u64(seed));
         let ((sender, reported), mut expected) = (mpsc::channel(), Vec::new());
+        let upcoming = Lookahead::default();
         for _ in 0..30 {
             let heights = (plain.tip().height.0 + 1..).take(rng.random_range(1..=5));
             let blocks = Vec::from_iter(heights.map(|height| traffic.block(Height(height))));
             expected.extend(plain.execute(&blocks));
-            let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
-            while let Some(block) = queue.pop_front() {
+            // Some are never announced, and some give way to another of the same id.
+            for block in &blocks {
+                match rng.random_range(0..6) {
+                    0 => {}
+                    1 => upcoming.announce(&Block { id: block.id, ..blocks[0].clone() }),
+                    _ => upcoming.announce(block),
+                }
+            }
+            for block in blocks {
                 let sender = sender.clone();
                 let report = move |executed, _| sender.send(executed).unwrap();
-                stream.apply(block, queue.iter_mut(), RulesSet::KNOWN, report).unwrap();
+                stream.apply(block, &upcoming, RulesSet::KNOWN, report).unwrap();
             }
 
             let speculative = plain.final_header().height.0..=plain.tip().height.0;

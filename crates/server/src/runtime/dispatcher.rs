@@ -11,6 +11,7 @@ use std::{
 
 use kestrel_edge::tokens::RecentTokens;
 use kestrel_edge::{admission::SharedAdmission, lockout::MemberLockout};
+use kestrel_ledger::Lookahead;
 use kestrel_net::{beat::Parcels, mailbox::Mailbox};
 use kestrel_net::{clock::ProcessClock, suspension::SuspensionWatch};
 use kestrel_node::{
@@ -48,6 +49,7 @@ pub(crate) struct Dispatcher {
     pub(crate) prober: Mailbox<Box<IdSearch>>,
     pub(crate) resolver: Mailbox<ResolveWork>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
+    upcoming: Lookahead,
     pub(super) block_cost: Mutex<BlockCost>,
     /// What the execution worker's rounds have used, if its blocks stream.
     pub(super) execution_cpu: Mutex<Option<Duration>>,
@@ -73,6 +75,7 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
+    #[expect(clippy::too_many_arguments, reason = "it joins the parts of a replica")]
     pub(crate) fn new(
         process_clock: ProcessClock,
         replica: Arc<Inbox>,
@@ -81,6 +84,7 @@ impl Dispatcher {
         admission: SharedAdmission,
         bootstrap: Option<Bootstrap>,
         lockout: Arc<MemberLockout>,
+        upcoming: Lookahead,
     ) -> Self {
         Self {
             process_clock,
@@ -92,6 +96,7 @@ impl Dispatcher {
             prober: Mailbox::default(),
             resolver: Mailbox::default(),
             snapshots: Mailbox::default(),
+            upcoming,
             block_cost: Mutex::default(),
             execution_cpu: Mutex::default(),
             parcel_interval: Mutex::default(),
@@ -155,6 +160,9 @@ impl Dispatcher {
                     if let ExecutionWork::Job(ExecutionJob::Finalize(blocks)) = &job {
                         blocks.iter().for_each(|block| self.tokens.add(&block.executed.header));
                         finalized.push(blocks.clone());
+                    }
+                    if let ExecutionWork::Job(ExecutionJob::Execute(block)) = &job {
+                        self.upcoming.announce(block);
                     }
                     let refresh = admission::refresh_after(&self.admission, &job);
                     execution.extend(iter::once(job).chain(refresh));

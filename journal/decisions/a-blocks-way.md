@@ -1,0 +1,10 @@
+# A block's way through a replica's threads
+
+**Status:** current.
+
+**Summary:** In progress.
+
+## The question for separate machines
+
+On seven machines the applying thread ran for 0.55 to 0.68 of a core and still fell behind. Where does the rest of its time go: to waiting for a core, for the pool, for the state's lock or for the hasher?
+And do priorities, time slices or a core of its own shorten that? One machine cannot say, since its cores are never idle and its host withholds none.
