@@ -7,3 +7,95 @@
 One machine cannot give seven replicas 8 cores each, and its proxy hides TCP. Each question was written down before its run.
 
 1. At b385fea5, with the collapse fixed, where does the time go at 200,000, 700,000 and a million signed operations a second? Does an overload of 1.5 million, or a blackout, still leave a backlog of minutes?
+
+## The machines
+
+Seven virtual machines of 8 cores and 32 GiB (AMD EPYC with AVX-512 IFMA) held the replicas, and seven of 5 cores their sites' members. Round trips were twice [the reference delays](../../crates/wan/wan7.csv).
+Traffic went through tunnels on the machines' own cores, in packets of up to 60,000 bytes. The hosts withheld cores, by amounts that changed every second, so each site stands beside its steal and a bare probe, which takes the same three hops with no work.
+Each site replayed the whole log and checked its own answers. Times are in ms, and each case ran once unless several figures are given.
+
+## Before: b385fea5
+
+### The national load
+
+10,000 members and 10 million accounts offered 200,000 signed operations a second until 12 s, 700,000 until 30 s, a million until 45 s, two million until 60 s, and 200,000 until 85 s.
+No answer was wrong. The checks of sites 1 and 5 ended after the records had been gathered, so the rates are those of the other five, scaled by their share. A few hundred of site 1's 12 million requests had no answer, and its longest wait was 83 s.
+
+| Offered | Carried | Median p99 of 100 ms, over the sites | Leader | Not serving |
+|--:|--:|--:|---|---|
+| 200,000 | all | 137 to 190 | 3 | |
+| 700,000 | nearly all | 306 to 746 | 3 | 4 and 6, for a time |
+| 1,000,000 | 500,000 to 830,000 | seconds | 3 | 5 |
+| 2,000,000 | 410,000 to 610,000 | seconds | 3, 2, 4, 5 | 5, 6 |
+| The backlog | 680,000 to 790,000 | | 5, 3 | 0, 1, 6 |
+
+The backlog was gone about 55 s after the overload, against 170 s in 0.4.0. The limit for one request is the network's 115 ms. The limit for the rate, at the 4.7 µs of CPU time that a replica spent on an operation, is 1.7 million on 8 cores.
+
+| Site | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Stolen cores: mean | 0.7 | 0.9 | 0.3 | 0.5 | 1.7 | 1.6 | 1.7 |
+| Stolen cores: worst second | 2.0 | 2.6 | 1.8 | 2.3 | 3.7 | 5.2 | 4.4 |
+| The probe's p99 | 147 | | 157 | 111 | 195 | | 220 |
+
+#### Where the time goes at 700,000
+
+Replica 3 led, and cut 606 blocks. Cells with two figures are the median / p99, in ms.
+
+From the cut until a replica:
+
+|  | Half of them | All but one | The last | The network's limits |
+|---|--:|--:|--:|--:|
+| has the block | 33.1 / 74.2 | 47.3 / 89.3 | 53.1 / 225.6 | 27 / 37 / 46 |
+| has executed it | 49.7 / 92.8 | 73.7 / 226.3 | 122.7 / 521.9 | 27 / 37 / 46 |
+| has voted | 53.8 / 93.3 | 78.4 / 1307.6 | 379.6 / 2022.5 | 27 / 37 / 46 |
+| knows that it is final | 95.8 / 133.9 | 108.2 / 227.3 | 126.0 / 528.2 | 60 / 66 / 78 |
+
+A batch's wait, and what each step adds to the network's limit:
+
+| Replica | Limit | Batch at its gateway | To the cut | Block's way | Execute | Then to vote | A write and sync | Votes' way | Cut to final | Answer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 102.3 | 159.1 / 352.2 | 15.9 / 208.0 | 4.3 / 26.8 | 10.0 / 117.7 | 1.6 / 226.9 | 2.0 / 8.3 | 2.4 / 15.1 | 38.9 / 112.7 | 0.7 / 4.1 |
+| 1 | 82.6 | 178.6 / 538.2 | 27.0 / 391.5 | 8.0 / 60.0 | 47.6 / 198.6 | 28.6 / 1578.6 | 4.4 / 32.4 | 5.5 / 34.0 | 47.8 / 182.1 | 0.7 / 8.3 |
+| 2 | 84.1 | 130.1 / 325.8 | 16.8 / 213.5 | 5.6 / 50.4 | 13.1 / 62.8 | 2.0 / 11.6 | 2.3 / 10.6 | 2.9 / 17.4 | 28.4 / 60.0 | 0.8 / 4.8 |
+| 3 | 53.7 | 112.2 / 1840.4 | 17.6 / 288.2 | 0.0 / 0.0 | 24.0 / 71.5 | 6.6 / 29.6 | 5.3 / 30.9 | 6.2 / 28.5 | 34.2 / 69.5 | 1.3 / 2115.9 |
+| 4 | 92.5 | 145.2 / 333.9 | 15.5 / 205.5 | 4.8 / 16.8 | 10.2 / 64.5 | 1.7 / 9.2 | 2.2 / 9.0 | 2.8 / 16.3 | 33.7 / 79.6 | 0.8 / 6.3 |
+| 5 | 86.5 | 141.8 / 349.1 | 17.2 / 227.9 | 6.2 / 49.7 | 13.1 / 46.4 | 2.7 / 15.9 | 2.9 / 17.2 | 4.2 / 30.3 | 36.5 / 74.4 | 0.7 / 6.3 |
+| 6 | 115.3 | 176.4 / 745.1 | 24.9 / 269.2 | 10.6 / 188.2 | 48.8 / 461.6 | 8.1 / 1831.6 | 4.3 / 93.2 | 8.4 / 185.3 | 36.0 / 450.3 | 0.9 / 16.2 |
+
+In cores. A thread that does none of these waits for a message or a timer:
+
+| Threads | Computing | In the kernel | Waiting for a core | Waiting for the disk |
+|---|--:|--:|--:|--:|
+| a replica: all | 2.18 | 1.14 | 3.05 | 0.23 |
+| a replica: clients | 0.51 | 0.28 | 0.92 | 0.00 |
+| a replica: archive | 0.28 | 0.28 | 0.17 | 0.01 |
+| a replica: execution | 0.45 | 0.10 | 0.22 | 0.00 |
+| a replica: stage | 0.38 | 0.03 | 0.57 | 0.00 |
+| a replica: replica | 0.24 | 0.07 | 0.24 | 0.00 |
+| a replica: peers | 0.08 | 0.08 | 0.21 | 0.00 |
+| a replica: log | 0.01 | 0.14 | 0.13 | 0.17 |
+| a replica: snapshots | 0.03 | 0.11 | 0.10 | 0.04 |
+| a replica: feeds | 0.11 | 0.02 | 0.08 | 0.00 |
+| a replica: ledger | 0.04 | 0.01 | 0.25 | 0.00 |
+| a replica: admin | 0.01 | 0.01 | 0.03 | 0.00 |
+| a replica: reads | 0.02 | 0.00 | 0.06 | 0.00 |
+
+The replicas ran on 3.43, 3.25, 3.32, 3.76, 3.20, 3.15, 3.13 cores.
+Idle cores of each machine: 2.8, 1.9, 2.7, 1.5, 2.8, 2.2, 1.7.
+Stolen cores of each machine: 0.4, 1.8, 0.8, 1.6, 0.9, 1.5, 2.5.
+
+The last were last because their hosts withheld most: replicas 1 and 6 lost 1.8 and 2.5 cores. The others waited for them, since a batch took up to 200 ms to be cut at every gateway, while no machine was fully busy.
+So the work has three parts: the leader must not wait for the slowest, a block must pass fewer threads, and the members of a slow gateway must leave it.
+
+### A blackout
+
+At the daily peak, all seven lost power at 7 s and were started at 27 s. Every request was answered rightly.
+
+| | 0.4.0 | b385fea5 |
+|---|--:|--:|
+| Longest wait | 44.6 s | 29.4 s |
+| From the start until latency was normal | 40 s | 14 s |
+| The drain's rate, a second | 150,000 to 280,000 | 340,000 to 550,000 |
+| Replicas that the drain pushed into catching up | 3 | 2, until 7 and 11 s after it |
+
+The figures of 0.4.0 are from an earlier day, on other hosts.
