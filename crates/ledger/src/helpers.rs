@@ -15,6 +15,8 @@ use std::{
 use kestrel_types::Height;
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::parallelism::take_usual_priority;
+
 thread_local!(static IS_HELPER: Cell<bool> = const { Cell::new(false) });
 
 /// Once it is dropped, its threads finish the queued jobs and end.
@@ -66,6 +68,7 @@ impl Drop for Helpers {
 
 fn serve(queue: &Mutex<Queue>) {
     IS_HELPER.set(true);
+    take_usual_priority();
     let (me, mut queue) = (thread::current(), queue.lock());
     loop {
         if let Some((_, job)) = queue.jobs.pop_front() {

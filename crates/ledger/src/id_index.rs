@@ -76,6 +76,12 @@ impl Bucket {
         (self.control / ONE_OVERFLOW) as u8
     }
 
+    /// The highest bit of each vacant entry's byte.
+    #[inline(always)]
+    fn vacancies(&self) -> u64 {
+        !self.control & (0x80 * ONES)
+    }
+
     /// The first entry that has this tag, and a slot that the caller `confirms`.
     #[inline(always)]
     fn find(&self, tag: u32, confirms: &impl Fn(Slot) -> bool) -> Option<usize> {
@@ -114,13 +120,16 @@ impl IdIndex {
         shard.buckets.get(shard.home(tag)).inspect(|bucket| prefetch(*bucket));
     }
 
-    /// Starts to fetch the next bucket too, if a key's own has overflowed. That should have been fetched by now.
+    /// Starts to fetch the next two buckets too, if a key's own is full or has overflowed. That should have been fetched by now.
     #[inline(always)]
     pub(crate) fn prefetch_overflow(&self, IdHash { shard, tag }: IdHash) {
         let shard = &self.0[usize::from(shard)];
         let home = shard.home(tag);
-        let has_overflowed = shard.buckets.get(home).is_some_and(|it| it.overflows() > 0);
-        shard.buckets.get(home + usize::from(has_overflowed)).inspect(|bucket| prefetch(*bucket));
+        let spills = |it: &Bucket| (it.overflows() > 0) | (it.vacancies() == 0);
+        let step = usize::from(shard.buckets.get(home).is_some_and(spills));
+        for nth in [home + step, home + 2 * step] {
+            shard.buckets.get(nth).inspect(|bucket| prefetch(*bucket));
+        }
     }
 }
 
@@ -239,7 +248,7 @@ impl Shard {
         let mut nth = self.home(tag);
         loop {
             let bucket = &mut self.buckets[nth];
-            let vacancies = !bucket.control & (0x80 * ONES);
+            let vacancies = bucket.vacancies();
             if vacancies != 0 {
                 let at = vacancies.trailing_zeros() as usize / 8;
                 bucket.control |= mark(tag) << (8 * at);

@@ -26,8 +26,10 @@ use crate::{
 /// A deadline, and the block that made the offers. No cohort is larger than a block.
 type Cohort = (Elapsed, Height);
 
-/// The most offers in mixed lists, all of which one block may have to split. Further ones go to their payers' lists at once.
-const MIXED_OFFERS_MAX: usize = if cfg!(test) { 100 } else { 1 << 20 };
+/// Mixed lists take at most so many offers whose deadlines lie in one window, and further ones go to their payers' lists at
+/// once. That allows two million a second. Splitting them all takes some 20 ms, however members time their offers.
+const WINDOW_OFFERS_MAX: u32 = if cfg!(test) { 100 } else { 1 << 17 };
+const WINDOW_US: u64 = 1 << 16;
 
 /// Stands for the payer of a mixed list.
 const MIXED: Slot = Slot::MAX;
@@ -81,8 +83,8 @@ pub(crate) struct OfferIndex {
     pub(crate) by_name: IdIndex,
     /// The number of each cohort's mixed list.
     mixed: BTreeMap<Cohort, u32>,
-    /// How many offers those hold.
-    mixed_offers: usize,
+    /// By each window of deadlines that has not passed: how many offers were put into those.
+    windows: BTreeMap<u64, u32>,
     /// By the payer's slot among the members: the number of its own list in each cohort.
     deadlines: Vec<BTreeMap<Cohort, u32>>,
     /// Each payer's first cohort.
@@ -145,7 +147,6 @@ impl OfferIndex {
         *grown(&mut self.places, slot) = (number, list.slots.len() as u32);
         list.slots.push(slot);
         list.len += 1;
-        self.mixed_offers += usize::from(list.is_mixed);
     }
 
     /// The number of a cohort's list, which may be new.
@@ -166,11 +167,16 @@ impl OfferIndex {
 
     /// Moves the offers of the mixed lists whose time has come to their payers' own.
     fn split_due(&mut self, rows: &[OfferRow], now: Elapsed) {
+        while let Some(passed) =
+            self.windows.first_entry().filter(|it| *it.key() < now.0 / WINDOW_US)
+        {
+            passed.remove();
+        }
         let (mut due, row) = (Vec::new(), |slot: &Slot| &rows[*slot as usize]);
         while let Some(first) = self.mixed.first_entry().filter(|it| it.key().0 <= now) {
             let (cohort, number) = first.remove_entry();
-            let List { mut slots, len, .. } = mem::take(&mut self.lists[number as usize]);
-            (self.mixed_offers, self.recent) = (self.mixed_offers - len, None);
+            let mut slots = mem::take(&mut self.lists[number as usize]).slots;
+            self.recent = None;
             self.spare.push(number);
             slots.retain(|slot| *slot != NO_SLOT);
             let slots = fetching_ahead(&slots, |slot| prefetch(&row(slot).name.0));
@@ -269,8 +275,10 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
     fn insert(&mut self, (name, cohort): (IdKey, Cohort), slot: Slot) {
         self.by_name.insert(name, slot);
         *grown(&mut self.counts, name.0) += 1;
-        let payer = if self.mixed_offers < MIXED_OFFERS_MAX { MIXED } else { name.0 };
-        self.enlist(cohort, payer, slot);
+        let mixed = self.windows.entry(cohort.0.0 / WINDOW_US).or_default();
+        let has_room = *mixed < WINDOW_OFFERS_MAX;
+        *mixed += u32::from(has_room);
+        self.enlist(cohort, if has_room { MIXED } else { name.0 }, slot);
     }
 
     #[inline(always)]
@@ -281,7 +289,6 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
         let list = &mut self.lists[number as usize];
         list.slots[position as usize] = NO_SLOT;
         list.len -= 1;
-        self.mixed_offers -= usize::from(list.is_mixed);
         if list.len * 16 < list.slots.len() {
             self.shrink((cohort, name.0), number);
         }
@@ -348,8 +355,10 @@ mod tests {
     fn offers_that_are_answered_in_time_take_one_list_for_each_block() {
         let mut table = Table::<OfferRow>::default();
         for height in 0..20 {
-            (0..40).for_each(|payer| _ = table.push(offer(payer, height.into(), 1000, height)));
-            assert!(table.due(Elapsed(height), RulesVersion::V5).is_empty());
+            (0..40).for_each(|payer| {
+                _ = table.push(offer(payer, height.into(), (height + 9) * WINDOW_US, height))
+            });
+            assert!(table.due(Elapsed(height * WINDOW_US), RulesVersion::V5).is_empty());
             while let Some(old) = table.rows().iter().position(|it| it.made_at.0 < height) {
                 table.swap_remove(old as Slot);
             }
@@ -358,23 +367,32 @@ mod tests {
     }
 
     #[test]
+    fn offers_that_are_timed_to_expire_together_leave_one_block_little_to_split() {
+        let mut table = Table::<OfferRow>::default();
+        (0..1000).for_each(|nth| _ = table.push(offer(1, nth.into(), WINDOW_US + nth, nth / 10)));
+        let mixed = table.slots().lists.iter().filter(|it| it.is_mixed).map(|it| it.len);
+        assert_eq!(mixed.sum::<usize>(), WINDOW_OFFERS_MAX as usize);
+    }
+
+    #[test]
     fn the_same_offers_are_due_whichever_lists_hold_them() {
         let (mut table, random) = (Table::<OfferRow>::default(), &mut StdRng::seed_from_u64(1));
         let mut was_full = false;
-        for now in 0..2000 {
+        for height in 0..2000 {
+            let now = height * 5000;
             let mut expected = Vec::from_iter(table.rows().iter().filter(|it| it.expires.0 <= now));
             expected.sort_by_key(|it| (it.expires, it.made_at, it.name));
             let expected = Vec::from_iter(expected.iter().map(|it| it.name));
-            let version = [RulesVersion::V4, RulesVersion::V5][now as usize % 2];
+            let version = [RulesVersion::V4, RulesVersion::V5][height as usize % 2];
             assert_eq!(table.due(Elapsed(now), version), expected);
             for name in expected.into_iter().filter(|_| random.random_bool(0.7)) {
                 table.swap_remove(table.find(name).unwrap());
             }
-            for _ in 0..random.random_range(0..5 + now % 200 / 5) {
-                let expires = now + 5 * random.random_range(1..5);
-                table.push(offer(random.random_range(0..5), random.random(), expires, now));
+            for _ in 0..random.random_range(0..5 + height % 200 / 5) {
+                let expires = now + 25_000 * random.random_range(1..5);
+                table.push(offer(random.random_range(0..5), random.random(), expires, height));
             }
-            was_full |= table.slots().mixed_offers == MIXED_OFFERS_MAX;
+            was_full |= table.slots().windows.values().any(|it| *it == WINDOW_OFFERS_MAX);
             for _ in 0..table.rows().len() / 20 {
                 table.swap_remove(random.random_range(..table.rows().len()) as Slot);
             }
@@ -386,7 +404,7 @@ mod tests {
             }
             let first = table.rows().iter().map(|it| it.expires).min();
             assert_eq!(table.slots().first_expiry(), first);
-            assert!(table.slots().mixed_offers <= MIXED_OFFERS_MAX);
+            assert!(table.slots().windows.len() <= 3);
         }
         assert!(was_full);
     }

@@ -19,6 +19,7 @@ impl Pool {
     pub(crate) fn new(threads: usize) -> Self {
         let builder = ThreadPoolBuilder::new().num_threads(threads);
         let start = || {
+            let builder = builder.start_handler(|_| take_usual_priority());
             let pool = builder.thread_name(|nth| format!("ledger-{nth}")).build().ok()?;
             Some((pool, Helpers::start(threads).ok()?))
         };
@@ -58,6 +59,14 @@ impl Pool {
             }
             _ => work(Parallelism::ONE),
         }
+    }
+}
+
+/// Gives a new thread the priority of its process. It has inherited that of the applying thread, which may be higher.
+pub(crate) fn take_usual_priority() {
+    #[cfg(target_os = "linux")]
+    if let Ok(usual) = rustix::process::getpriority_process(Some(rustix::process::getpid())) {
+        _ = rustix::process::setpriority_process(None, usual);
     }
 }
 

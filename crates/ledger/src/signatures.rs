@@ -11,7 +11,7 @@ use kestrel_ed25519::{Rule, Signed, Verifier};
 use kestrel_types::{Batch, Body, ClusterId, Credential, Digest, Height, Identity, MemberId};
 use parking_lot::RwLock;
 
-use crate::{parallelism::Pool, stages::Task, state::State};
+use crate::{parallelism::Pool, stages::Task, state::State, storage::prefetch};
 
 /// With AVX-512 IFMA, a signature costs about as much as hashing this many requests for one.
 const SIGNATURE_REQUESTS: usize = 16;
@@ -150,6 +150,11 @@ fn pieces(batches: &[Batch], threads: usize) -> Vec<Range<usize>> {
 impl Verdicts<'_> {
     pub(crate) fn cluster(&self) -> ClusterId {
         self.signers.cluster
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, nth: usize) {
+        self.guessed.get(nth).inspect(|verdict| prefetch(*verdict));
     }
 
     /// Whether the block's `nth` batch bears the signature of the key that has this credential.

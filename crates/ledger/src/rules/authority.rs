@@ -24,6 +24,12 @@ impl<'a> Authority<'a> {
     pub(crate) fn new(verdicts: Verdicts<'a>, is_founding: bool) -> Self {
         Self { verdicts, is_founding, signed_by: None }
     }
+
+    /// Starts to fetch the verdict on the block's `nth` batch.
+    #[inline]
+    pub(crate) fn prefetch(&self, nth: usize) {
+        self.verdicts.prefetch(nth);
+    }
 }
 
 impl Rules<'_> {

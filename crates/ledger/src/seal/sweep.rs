@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 
 use crate::{
     digest::{ChunkDigests, GenesisParams},
-    parallelism::Pool,
+    parallelism::{Pool, take_usual_priority},
     state::{State, TABLES},
     storage::{CHUNK_ROWS, ChunkDigest, Pin, Version},
 };
@@ -70,6 +70,7 @@ impl Sweep {
         } else {
             let weak = Arc::downgrade(&sweep);
             _ = thread::Builder::new().name("ledger-sweep".into()).spawn(move || {
+                take_usual_priority();
                 while weak.upgrade().is_some_and(|sweep| sweep.step()) {}
                 weak.upgrade().map(|sweep| sweep.finish())
             });

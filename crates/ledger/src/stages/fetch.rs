@@ -146,6 +146,7 @@ impl<'a> Fetcher<'a> {
             self.keys[nth] = keys.slots().get(&(id, key)).copied().unwrap_or(NO_SLOT);
             keys.prefetch(self.keys[nth]);
             members.prefetch(member);
+            rules.authority.prefetch(nth);
             if has_numbers {
                 rules
                     .highest_range(self.batches[nth].client)

@@ -9,13 +9,17 @@ use std::{sync::Arc, thread, time::Duration};
 use kestrel_net::mailbox::Mailbox;
 use kestrel_node::{LogWorker, Node, Prober, Work, Worker};
 use kestrel_store::RealDisk;
+use rustix::process::{getpriority_process, setpriority_process};
 
 use super::{
     dispatcher::Dispatcher,
     executor::Executor,
     rounds::{self, Rounds},
 };
-use crate::setup::vmclock::VmClock;
+use crate::{
+    process::{SPARE_CORES_FROM, cores},
+    setup::vmclock::VmClock,
+};
 
 /// Starts the threads. They run until the process ends.
 pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: &Arc<Dispatcher>) {
@@ -26,7 +30,10 @@ pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: 
     let executor = Arc::new(Executor::new(Rounds::new("execution", execution, dispatcher)));
     let lent = executor.clone();
     spawn("log", dispatcher, move |dispatcher| keep_log(log, &lent, dispatcher));
-    spawn("execution", dispatcher, move |dispatcher| executor.serve(dispatcher));
+    spawn("execution", dispatcher, move |dispatcher| {
+        raise_priority();
+        executor.serve(dispatcher)
+    });
     spawn("archive", dispatcher, |dispatcher| {
         work("archive", archive, &dispatcher.archive, dispatcher)
     });
@@ -51,6 +58,17 @@ pub(crate) fn spawn(
     let dispatcher = dispatcher.clone();
     let spawned = thread::Builder::new().name(name.into()).spawn(move || run(&dispatcher));
     spawned.expect("the system allows a few threads");
+}
+
+/// Lets the calling thread keep its core against the threads that it wakes and the members'. The rules are the one stage
+/// that no second thread can share. It does nothing unless `RLIMIT_NICE` allows it, as the shipped service does.
+fn raise_priority() {
+    /// Nine times the weight of another thread.
+    const NICE_STEP: i32 = 10;
+    // On fewer cores the heartbeats would often have to share its own.
+    if cfg!(target_os = "linux") && cores() >= SPARE_CORES_FROM {
+        _ = getpriority_process(None).and_then(|nice| setpriority_process(None, nice - NICE_STEP));
+    }
 }
 
 /// Takes each small block from its execution through its sync to its vote.

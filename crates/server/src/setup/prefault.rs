@@ -4,8 +4,13 @@
 //! 20 ms. A step to a million transfers a second needs dozens, on threads that every transfer waits for.
 //! See `journal/decisions/spare-time.md`.
 
-use std::{hint::black_box, thread, time::Duration};
+use std::{
+    hint::black_box,
+    thread,
+    time::{Duration, Instant},
+};
 
+use kestrel_ledger::fault_in;
 use kestrel_net::memory_size;
 
 /// A little more than such a step takes.
@@ -14,25 +19,30 @@ const BYTES_MAX: usize = 160 << 20;
 const BYTES_PER_ACCOUNT: usize = 64;
 /// The allocator gives all its free memory back every ten minutes. It is faulted in again within this time.
 const INTERVAL: Duration = Duration::from_secs(20);
+/// A rising load uses it up, so it is also made good after this many requests. Each adds up to 300 bytes.
+const REQUESTS_BETWEEN: u64 = 100_000;
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// The allocator would give a very large allocation back at once.
 const PIECE_BYTES: usize = 1 << 20;
-const PAGE_BYTES: usize = 4096;
 
-/// Faults in this much memory, and leaves it free with the allocator.
+/// Faults in the memory that the allocator would give out next. That is free again beforehand, or other threads would have
+/// to fault in their own meanwhile.
 fn prefault(bytes: usize) {
-    let piece = |_| {
-        let mut piece = Vec::<u8>::with_capacity(PIECE_BYTES);
-        piece.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES).for_each(|it| _ = it.write(1));
-        black_box(piece)
-    };
-    drop(Vec::from_iter((0..bytes / PIECE_BYTES).map(piece)));
+    let piece = |_| black_box(Vec::<u8>::with_capacity(PIECE_BYTES));
+    let pieces = Vec::from_iter((0..bytes / PIECE_BYTES).map(piece));
+    let starts = Vec::from_iter(pieces.iter().map(|piece| piece.as_ptr().addr()));
+    drop(pieces);
+    starts.into_iter().for_each(|start| fault_in(start..start + PIECE_BYTES));
 }
 
-/// Runs for ever, for a replica that has booted with so many `accounts`.
-pub(crate) fn keep_prefaulted(accounts: usize, limit_bytes: usize) {
+/// Runs for ever, for a replica that has booted with so many `accounts`. `requests` counts the final ones.
+pub(crate) fn keep_prefaulted(accounts: usize, limit_bytes: usize, requests: impl Fn() -> u64) {
     loop {
+        let (began, first) = (Instant::now(), requests());
         prefault(reserve_bytes(accounts, memory_size::resident_bytes(), limit_bytes));
-        thread::sleep(INTERVAL);
+        while began.elapsed() < INTERVAL && requests() < first + REQUESTS_BETWEEN {
+            thread::sleep(LOOK_INTERVAL);
+        }
     }
 }
 
