@@ -1,4 +1,4 @@
-# Verdict: fails (memory)
+# Verdict: holds (memory)
 """One bit of an account's row flips in one replica's memory.
 
 Promised (docs/architecture.md): a corrupt row stops its replica before any answer depends on it.

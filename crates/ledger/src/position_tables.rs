@@ -44,6 +44,9 @@ pub(crate) struct PositionRow {
     sent: u128,
     /// The count of their payments to it. Their sum follows from `sent` and `net_debit`.
     received: u64,
+    /// See [`Row::checksum`]. No digest covers it.
+    #[serde(skip)]
+    pub(crate) checksum: u32,
 }
 
 const _: () = assert!(size_of::<PositionRow>() == 64);
@@ -51,7 +54,17 @@ const _: () = assert!(size_of::<PositionRow>() == 64);
 impl PositionRow {
     pub(crate) fn even(member: MemberId, currency: Currency) -> Self {
         let (has_cap, cap) = (false, Amount(0));
-        Self { member, currency, net_debit: 0, held: 0, has_cap, cap, sent: 0, received: 0 }
+        Self {
+            member,
+            currency,
+            net_debit: 0,
+            held: 0,
+            has_cap,
+            cap,
+            sent: 0,
+            received: 0,
+            checksum: 0,
+        }
     }
 
     #[inline(always)]
@@ -94,7 +107,8 @@ impl Row for PositionRow {
 
     #[inline]
     fn leaf(&self) -> Self::Leaf {
-        let Self { member, currency, net_debit, held, has_cap, cap, sent, received } = *self;
+        let Self { member, currency, net_debit, held, has_cap, cap, sent, received, checksum: _ } =
+            *self;
         let [first, second, third] = currency.letters();
         let (low, high) = (sent as u64, (sent >> 64) as u64);
         leaf(
@@ -102,11 +116,21 @@ impl Row for PositionRow {
             &[first, second, third, has_cap.into()],
         )
     }
+
+    #[inline]
+    fn checksum(&self) -> Option<u32> {
+        Some(self.checksum)
+    }
+
+    #[inline]
+    fn set_checksum(&mut self, checksum: u32) {
+        self.checksum = checksum;
+    }
 }
 
 /// What no payment changes of a member's totals in one currency: how the open day began, and what
 /// has happened in it besides payments.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct BookRow {
     pub(crate) member: MemberId,
     pub(crate) currency: Currency,
@@ -124,6 +148,9 @@ pub(crate) struct BookRow {
     /// The open day's payments to others that were [carried](Self::carry) out of the position's counter.
     #[serde(skip)]
     carried: Turnover,
+    /// See [`Row::checksum`]. No digest covers it.
+    #[serde(skip)]
+    pub(crate) checksum: u32,
 }
 
 impl BookRow {
@@ -142,6 +169,7 @@ impl BookRow {
             settled: 0,
             carries_over: false,
             carried: Turnover::default(),
+            checksum: 0,
         }
     }
 
@@ -222,6 +250,13 @@ impl BookRow {
     }
 }
 
+/// The checksum is no part of its value.
+impl PartialEq for BookRow {
+    fn eq(&self, other: &Self) -> bool {
+        self.leaf() == other.leaf()
+    }
+}
+
 impl Row for BookRow {
     type Key = (MemberId, Currency);
     type Index = BookIndex;
@@ -247,6 +282,7 @@ impl Row for BookRow {
             settled,
             carries_over,
             carried,
+            checksum: _,
         } = *self;
         let [balance, net_debit, issued, withdrawn, settled] =
             [opening.balance.0, opening.net_debit.0, issued, withdrawn, settled]
@@ -262,6 +298,16 @@ impl Row for BookRow {
             ]
             .concat(),
         )
+    }
+
+    #[inline]
+    fn checksum(&self) -> Option<u32> {
+        Some(self.checksum)
+    }
+
+    #[inline]
+    fn set_checksum(&mut self, checksum: u32) {
+        self.checksum = checksum;
     }
 
     /// Most books have the form of rules 3. Neither `issued` nor `withdrawn` is ever negative, so the complement of the

@@ -1,10 +1,13 @@
 //! What the sums and the seal each notice. These tests write to rows behind the ledger's back.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use kestrel_types::{merkle::Node, *};
 
 use crate::{
-    Genesis, GenesisAccount, GenesisMember, Ledger, Options, Restore,
+    FinalState, Genesis, GenesisAccount, GenesisMember, Ledger, Options, Restore,
     rows::AccountRow,
+    state::State,
     storage::{AnyChunk, Leaf, Row},
 };
 
@@ -53,6 +56,40 @@ fn a_corrupt_balance_changes_the_state_of_the_first_block_that_pays_from_it_or_p
 #[should_panic(expected = "the ledger in memory is corrupt")]
 fn a_sweep_finds_a_corrupt_account_that_no_block_touches() {
     execute(&mut corrupt(200), &asking(Query::Seal { at_least: Height(1) }));
+}
+
+#[test]
+fn no_corrupt_account_or_total_is_read() {
+    type Case = (fn(&mut State), fn(&FinalState<'_>));
+    let account = |state: &FinalState<'_>| _ = state.account(AccountId(1));
+    let cases: [Case; 8] = [
+        (|it| it.accounts.rows_mut()[0].balance ^= 1 << 40, account),
+        (|it| it.accounts.rows_mut()[0].id.0 ^= 1 << 9, account),
+        (|it| it.accounts.rows_mut()[0].previous ^= 1, account),
+        (|it| it.accounts.rows_mut().swap(0, 1), account),
+        (|it| it.accounts.rows_mut()[9].held ^= 1, |it| _ = it.accounts(9).next()),
+        (|it| it.positions.rows_mut()[0].net_debit ^= 1, |it| _ = it.member(MemberId::OPERATOR)),
+        (|it| it.books.rows_mut()[0].issued ^= 1, |it| _ = it.open_day(MemberId::OPERATOR)),
+        (|it| it.supplies.rows_mut()[0].money ^= 1, |it| _ = it.supply(Currency::EUR)),
+    ];
+    let operation = Operation::Transfer(Transfer::new(AccountId(1), AccountId(2), Amount(1)));
+    let requests = vec![Request { seq: Seq(1), operation }];
+    let payment =
+        Batch { requests, annex: Annex::default(), ..asking(Query::Balance(AccountId(1))) };
+    for (nth, (corrupt, read)) in cases.into_iter().enumerate() {
+        // As it was loaded, beneath a speculative block, and once that is final.
+        for steps in 0..3 {
+            let mut ledger = ledger();
+            if steps > 0 {
+                execute(&mut ledger, &payment);
+                ledger.finalize(Height(steps - 1));
+            }
+            read(&ledger.final_state());
+            corrupt(&mut ledger.state.write());
+            let answer = catch_unwind(AssertUnwindSafe(|| read(&ledger.final_state())));
+            assert!(answer.is_err(), "case {nth} after {steps} steps");
+        }
+    }
 }
 
 /// Finds some of `changes` whose XOR is zero, by Gaussian elimination.

@@ -52,6 +52,44 @@ pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'stat
 
     #[inline]
     fn set_previous(&mut self, _: u64) {}
+
+    /// The checksum that reads verify, if the row keeps one. Only rows that never move can. A block that edits a corrupt
+    /// row gets another header, but nothing else would stop a read of it.
+    #[inline]
+    fn checksum(&self) -> Option<u32> {
+        None
+    }
+
+    #[inline]
+    fn set_checksum(&mut self, _: u32) {}
+}
+
+/// What a row's [checksum](Row::checksum) must be. Any one flipped bit changes it.
+#[inline(always)]
+fn checksum_of(row: &impl Row, slot: Slot) -> u32 {
+    let words = row.leaf().fold(row.previous().unwrap_or_default());
+    words as u32 ^ (words >> 32) as u32 ^ !slot
+}
+
+/// Brings a row's checksum up to date, if it keeps one.
+#[inline(always)]
+pub(super) fn stamp(row: &mut impl Row, slot: Slot) {
+    if row.checksum().is_some() {
+        row.set_checksum(checksum_of(row, slot));
+    }
+}
+
+/// # Panics
+///
+/// If the row does not match its checksum.
+#[inline]
+pub(super) fn verified<R: Row>(row: &R, slot: Slot) -> &R {
+    assert!(
+        row.checksum().is_none_or(|kept| kept == checksum_of(row, slot)),
+        "the ledger in memory is corrupt: a row does not match its checksum. A restart loads it afresh from the disk. \
+         Have this machine's memory checked"
+    );
+    row
 }
 
 /// An array of whole BLAKE3 blocks, which have 64 bytes each.
@@ -60,6 +98,9 @@ pub(crate) trait Leaf: Copy {
 
     /// Without its slot in its tag, a row could move unnoticed, and two equal rows would cancel.
     fn set_slot(&mut self, slot: Slot);
+
+    /// The XOR of `first` and its words, each rotated by another amount.
+    fn fold(&self, first: u64) -> u64;
 
     /// Fills `tags` with the keyed hashes of the first of `leaves`.
     fn hash_each(key: Domain, leaves: &[Self], tags: &mut [Node]);
@@ -73,6 +114,14 @@ impl<const BYTES: usize> Leaf for [u8; BYTES] {
         let room = self.last_chunk_mut().expect("a leaf is longer than a slot");
         assert!(*room == [0; size_of::<Slot>()], "a row leaves room for its slot");
         *room = slot.to_le_bytes();
+    }
+
+    #[inline(always)]
+    fn fold(&self, first: u64) -> u64 {
+        self.as_chunks()
+            .0
+            .iter()
+            .fold(first, |sum, word| sum.rotate_left(7) ^ u64::from_le_bytes(*word))
     }
 
     #[inline]
