@@ -1,6 +1,6 @@
 # A corrupt row in memory is given out as a balance
 
-**Status:** open.
+**Status:** fixed. Other rows than those of accounts and totals are still read unchecked.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ The digest hashes a row again only when a block edits it, or at a seal. `FinalSt
 
 ## Fix
 
-None yet. Each row could hold a checksum that reads verify.
+Accounts, positions, books and supplies keep a checksum of 32 bits, which covers the row's leaf, its slot and its link to its undo record. A block's commit renews it for each row that it edited, and a load for all.
+`Table::final_row` verifies every row on its way, and stops the replica as a sweep does. An account is verified before its id is compared, so a corrupt id does not pass for a missing account.
+
+An account's row had no room. Its mark for the block's openings was a count of blocks in 64 bits, and is now its place in their list in 32, which the list confirms.
+
+Open offers, holds, keys, members and ranges have no checksum, and neither have the indexes or the bytes of an answer on its way out. Only ECC memory covers those.
 
 ## Test
 
-[`corrupt_row_is_answered_as_a_balance`](../../../check/cases/corrupt_row_is_answered_as_a_balance.py) is expected to fail.
+[`corrupt_row_is_answered_as_a_balance`](../../../check/cases/corrupt_row_is_answered_as_a_balance.py) holds. `no_corrupt_account_or_total_is_read` corrupts eight fields, as loaded, beneath a speculative block and after it.
