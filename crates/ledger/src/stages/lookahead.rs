@@ -108,3 +108,32 @@ impl Drop for Turn<'_> {
         self.0.0.lock().applying = None;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{BlockId, Height, Term};
+
+    use super::*;
+    use crate::{Genesis, Ledger, Options};
+
+    #[test]
+    fn blocks_that_come_during_a_turn_are_prepared_at_once_up_to_a_bound() {
+        let ledger = Ledger::genesis(Genesis::default(), Options { threads: 2 }).unwrap();
+        let block = |height, bytes| Block {
+            id: BlockId { term: Term(1), height: Height(height) },
+            bytes: vec![0; bytes].into(),
+        };
+        // Small blocks wake no thread.
+        for (bytes, expected) in [(100, 0), (AHEAD_BYTES_MAX / 8, 8), (AHEAD_BYTES_MAX, 2)] {
+            let (upcoming, first) = (Lookahead::default(), block(1, bytes));
+            let begun = || upcoming.0.lock().blocks.iter().filter(|it| it.task.is_some()).count();
+            upcoming.announce(&first);
+            assert_eq!(begun(), 0, "an idle ledger prepares the block itself");
+            let _turn = upcoming.begin(&first, RulesVersion::NEWEST, ledger.preparer());
+            (2..12).for_each(|height| upcoming.announce(&block(height, bytes)));
+            assert_eq!(begun(), expected);
+            upcoming.announce(&block(2, bytes));
+            assert_eq!(upcoming.0.lock().blocks.len(), 1, "a rollback replaces the rest");
+        }
+    }
+}

@@ -1,13 +1,13 @@
 //! Blocks may be undone, made final and read beneath at any moment, whichever stage they have reached.
 
-use std::sync::mpsc;
+use std::{sync::mpsc, thread, time::Duration};
 
 use kestrel_ledger::Lookahead;
 use kestrel_model::Shape;
 use kestrel_types::{AccountId, Block, Height, RulesSet};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{chunks, start};
+use crate::{LARGE, chunks, next_blocks, start};
 
 /// Some blocks are small enough to stay on the caller's thread, and most are not.
 const MIXED: Shape = Shape { accounts: 3000, batches_max: 600, others_share: 0.05 };
@@ -53,4 +53,20 @@ fn a_stream_gives_what_one_block_at_a_time_does() {
         assert_eq!(stream.tip(), plain.tip(), "seed {seed}");
         assert!(reported.try_iter().eq(expected), "seed {seed}");
     }
+}
+
+#[test]
+fn a_block_becomes_final_while_the_thread_that_reported_it_is_held_up() {
+    let (mut traffic, mut ledger, _) = start(1, LARGE, 2);
+    let (blocks, upcoming) = (next_blocks(&mut traffic, &ledger, 4), Lookahead::default());
+    blocks.iter().for_each(|block| upcoming.announce(block));
+    let ((sender, reported), (release, held)) = (mpsc::channel(), mpsc::channel());
+    let report = move |_, _| {
+        sender.send(thread::current().id()).unwrap();
+        held.recv_timeout(Duration::from_secs(60)).expect("the applying thread went on");
+    };
+    ledger.apply(blocks[0].clone(), &upcoming, RulesSet::KNOWN, report).unwrap();
+    assert_ne!(reported.recv().unwrap(), thread::current().id());
+    ledger.finalize(Height(1));
+    release.send(()).unwrap();
 }
