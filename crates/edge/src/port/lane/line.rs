@@ -3,7 +3,7 @@
 use std::{
     mem,
     pin::Pin,
-    sync::{Arc, Weak, atomic::AtomicBool},
+    sync::{Arc, Weak, atomic::AtomicU8},
     task::{Context, Waker},
     time::{Duration, Instant},
 };
@@ -139,8 +139,7 @@ impl Line {
             transport: transport.clone(),
             wakers: [Side::Input, Side::Output].map(|side| {
                 let (line, seat, lanes) = (line.clone(), connection.seat.clone(), lanes.clone());
-                Arc::new(Wakeup { is_queued: AtomicBool::new(false), side, line, seat, lanes })
-                    .into()
+                Arc::new(Wakeup { state: AtomicU8::new(0), side, line, seat, lanes }).into()
             }),
             service: lanes[0].service.clone(),
             state: Mutex::default(),

@@ -8,18 +8,21 @@
 //! output   collect each stream's answers and events; word all responses under one lock; write each socket once
 //! ```
 //!
+//! A visit does a bounded piece of work. A line that has more is served again before the next group, and what even
+//! then remains waits apart from the others. So a large member does not get just one piece in each round of a crowd.
+//!
 //! Each step is charged to its member's CPU budget. A line whose member is in debt leaves the group, and waits for its
 //! turn beside the member's calls.
 
 mod input;
 mod line;
 mod output;
+mod queue;
 
 use std::{
-    collections::VecDeque,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicU8, Ordering::SeqCst},
     },
     task::{Poll, Wake, Waker},
     time::{Duration, Instant},
@@ -35,14 +38,17 @@ use parking_lot::Mutex;
 use tokio::task::{coop::unconstrained, yield_now};
 
 pub(super) use self::line::{Exit, HotFeed, HotSubmit, Line};
+use self::queue::{GROUP_MAX, Queue, serve_in_passes};
 use crate::service::Service;
 
-/// Enough signatures to fill the processor's vectors several times, and few enough to hold a lock briefly.
-const GROUP_MAX: usize = 32;
 /// Output waits for no more groups of input than this. Under overload it would otherwise starve.
 const INPUTS_PER_OUTPUT: usize = 2;
 /// After this long the lane lets the thread's other tasks run, and its timers and sockets be polled.
 const TIME_SLICE: Duration = Duration::from_micros(500);
+
+/// The bits of a [`Wakeup`]'s state. While either is set, waking it does not queue it.
+const WOKEN: u8 = 1;
+const IN_GROUP: u8 = 2;
 
 pub(super) struct Lane {
     service: Arc<Service>,
@@ -53,7 +59,7 @@ pub(super) struct Lane {
 #[derive(Default)]
 struct Ready {
     /// For each [`Side`].
-    queues: [VecDeque<Arc<Wakeup>>; 2],
+    queues: [Queue<Arc<Wakeup>>; 2],
     /// Set while the lane has nothing to do.
     task: Option<Waker>,
 }
@@ -66,7 +72,7 @@ enum Side {
 
 /// The waker of one side of a line. It queues the line on whichever lane its seat is on by then.
 struct Wakeup {
-    is_queued: AtomicBool,
+    state: AtomicU8,
     side: Side,
     line: Weak<Line>,
     seat: Seat,
@@ -124,31 +130,30 @@ impl Lane {
         }
     }
 
-    fn serve_group(&self, side: Side, group: &mut Vec<Arc<Line>>) {
-        self.take_group(side, group);
-        serve(&self.service, side, group.iter().filter_map(|line| line.visit(side)));
-        group.clear();
+    fn serve_group(&self, side: Side, group: &mut Vec<(Arc<Wakeup>, Arc<Line>)>) {
+        let with_line = |wakeup: Arc<Wakeup>| wakeup.line.upgrade().map(|line| (wakeup, line));
+        group.extend(self.ready.lock().queues[side as usize].next_group().filter_map(with_line));
+        let began = Instant::now();
+        serve_in_passes(group, |group| {
+            group.iter().for_each(|(wakeup, _)| _ = wakeup.state.swap(IN_GROUP, SeqCst));
+            serve(&self.service, side, group.iter().filter_map(|(_, line)| line.visit(side)));
+            group.retain(|(wakeup, _)| wakeup.state.fetch_and(!IN_GROUP, SeqCst) & WOKEN != 0);
+            began.elapsed()
+        });
+        group.drain(..).for_each(|(wakeup, _)| wakeup.enqueue(Queue::push_backlogged));
     }
 
     fn lengths(&self) -> [usize; 2] {
-        self.ready.lock().queues.each_ref().map(VecDeque::len)
+        self.ready.lock().queues.each_ref().map(Queue::len)
     }
 
     fn poll_ready(&self, task: &Waker) -> Poll<()> {
         let ready = &mut *self.ready.lock();
-        if ready.queues.iter().any(|queue| !queue.is_empty()) {
+        if ready.queues.iter().any(|queue| queue.len() > 0) {
             return Poll::Ready(());
         }
         ready.task = Some(task.clone());
         Poll::Pending
-    }
-
-    fn take_group(&self, side: Side, group: &mut Vec<Arc<Line>>) {
-        let queue = &mut self.ready.lock().queues[side as usize];
-        for wakeup in queue.drain(..queue.len().min(GROUP_MAX)) {
-            wakeup.is_queued.swap(false, SeqCst);
-            group.extend(wakeup.line.upgrade());
-        }
     }
 }
 
@@ -165,11 +170,16 @@ impl Wake for Wakeup {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        if self.is_queued.swap(true, SeqCst) {
-            return;
+        if self.state.fetch_or(WOKEN, SeqCst) == 0 {
+            self.enqueue(Queue::push);
         }
+    }
+}
+
+impl Wakeup {
+    fn enqueue(self: &Arc<Self>, push: fn(&mut Queue<Arc<Self>>, Arc<Self>)) {
         let mut ready = self.lanes[self.seat.lane()].ready.lock();
-        ready.queues[self.side as usize].push_back(self.clone());
+        push(&mut ready.queues[self.side as usize], self.clone());
         let task = ready.task.take();
         drop(ready);
         task.into_iter().for_each(Waker::wake);
