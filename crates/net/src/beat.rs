@@ -102,7 +102,8 @@ impl Beat {
         let runtimes = (0..threads).map(build).collect::<io::Result<Vec<_>>>()?;
         let timer = Timer::new()?;
         let expiry = runtimes[0].block_on(async { watch(&timer, Interest::READABLE) })?;
-        runtimes[0].spawn(beat.clone().keep_sweeping(timer, expiry));
+        let bell = runtimes[0].block_on(async { Bell::new(&beat.registry) })?;
+        runtimes[0].spawn(beat.clone().keep_sweeping(timer, expiry, bell));
         Ok((runtimes, beat))
     }
 
@@ -134,9 +135,17 @@ impl Beat {
         &**self.parcels.get().expect("it is set before any socket joins")
     }
 
-    async fn keep_sweeping(self: Arc<Self>, timer: Timer, expiry: AsyncFd<OwnedFd>) {
+    async fn keep_sweeping(
+        self: Arc<Self>,
+        timer: Timer,
+        expiry: AsyncFd<OwnedFd>,
+        mut bell: Bell,
+    ) {
         loop {
-            until_readable(&self.registry).await;
+            if bell.until_readable(&self.registry).await.is_err() {
+                // This falls back to polling.
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
             let (mut swept_at, mut due) = (Instant::now(), Instant::now());
             loop {
                 let now = Instant::now();
@@ -210,12 +219,34 @@ impl Beat {
     }
 }
 
-/// The runtime watches the poller only for this long, or each message would wake it after all.
-async fn until_readable(poller: &Registry) {
-    match watch(poller, Interest::READABLE) {
-        Ok(poller) => drop(poller.readable().await),
-        // The kernel is out of watches, so this falls back to polling.
-        Err(_) => tokio::time::sleep(Duration::from_millis(1)).await,
+/// Wakes the runtime for the beat's poller only while that is awaited, or each message would wake it after all.
+///
+/// To add one poller to another, Linux walks through all of its sockets under a lock that the whole machine shares.
+/// So the beat's is added only once, to a poller of its own, and after that only the interest in it changes.
+struct Bell {
+    poller: mio::Poll,
+    events: Events,
+    rung: AsyncFd<OwnedFd>,
+}
+
+impl Bell {
+    /// A poller is never writable.
+    const MUTE: mio::Interest = mio::Interest::WRITABLE;
+
+    fn new(watched: &Registry) -> io::Result<Self> {
+        let poller = mio::Poll::new()?;
+        poller.registry().register(&mut SourceFd(&watched.as_raw_fd()), Token(0), Self::MUTE)?;
+        let rung = watch(poller.registry(), Interest::READABLE)?;
+        Ok(Self { poller, events: Events::with_capacity(1), rung })
+    }
+
+    async fn until_readable(&mut self, watched: &Registry) -> io::Result<()> {
+        let source = &mut SourceFd(&watched.as_raw_fd());
+        self.poller.registry().reregister(source, Token(0), mio::Interest::READABLE)?;
+        self.rung.readable().await?.clear_ready();
+        self.poller.registry().reregister(source, Token(0), Self::MUTE)?;
+        // An event that is left here would keep the next from ringing.
+        self.poller.poll(&mut self.events, Some(Duration::ZERO))
     }
 }
 
@@ -375,6 +406,19 @@ mod tests {
         let expected =
             [Seen::Read(b"abcd".into()), Seen::Read(b"ef".into()), Seen::Beat { is_last: false }];
         assert_eq!([next(), next(), next()], expected);
+    }
+
+    #[test]
+    fn a_message_after_each_last_beat_starts_the_next_sweep() {
+        let (_runtime, mut caller, next) = start(Duration::from_millis(1));
+        for byte in 0..50 {
+            caller.write_all(&[byte]).unwrap();
+            let mut awaited = vec![Seen::Read(vec![byte]), Seen::Beat { is_last: true }];
+            while !awaited.is_empty() {
+                let seen = next();
+                awaited.retain(|it| *it != seen);
+            }
+        }
     }
 
     #[test]
