@@ -110,7 +110,7 @@ impl<D: Disk> Resolver<D> {
 impl<D: Disk> Worker for Resolver<D> {
     type Job = ResolveWork;
 
-    /// Gives a turn to each member that had nothing waiting, and as many to the others, or at least one.
+    /// Gives a turn to each member that had nothing waiting, and as many again, or at least one, to all that have more.
     fn run(
         &mut self,
         now: Duration,
@@ -120,9 +120,11 @@ impl<D: Disk> Worker for Resolver<D> {
         let Self { history, backlog, turns } = self;
         let finder = &mut history.finder();
         let push = |work| backlog.push(Job::new(work), history, finder, out);
-        let mut members = Vec::from_iter(jobs.into_iter().filter_map(push));
-        members.extend(turns.drain(..members.len().max(1).min(turns.len())));
-        for member in members {
+        let newcomers = Vec::from_iter(jobs.into_iter().filter_map(push));
+        backlog.take_joint_turn(&newcomers, history, finder, out);
+        let (count, mut newcomers) = ((2 * newcomers.len()).max(1), newcomers.into_iter());
+        for _ in 0..count {
+            let Some(member) = newcomers.next().or_else(|| turns.pop_front()) else { break };
             backlog.take_turn(member, history, finder, out);
             if backlog.queues[&member].by_age.is_empty() {
                 backlog.queues.remove(&member);
@@ -201,7 +203,7 @@ impl Backlog {
         queue.has_served_oldest_last ^= true;
         let (serves_oldest, cost_max) = (queue.has_served_oldest_last, finder.cost() + TURN_BYTES);
         while finder.cost() < cost_max && !self.queues[&member].by_age.is_empty() {
-            let (mut chosen, mut done, mut from) = (Vec::new(), Vec::new(), 0);
+            let (mut chosen, mut from) = (Vec::new(), 0);
             // Small batches are served together, so that they go through the index in one pass.
             while let Some(number) = self.next_batch(member, serves_oldest, from) {
                 if !self.batches[&number].is_done() {
@@ -222,21 +224,49 @@ impl Backlog {
                     break;
                 }
             }
-            let Self { lookups, batches, queues, .. } = self;
-            lookups.serve(finder, &chosen, cost_max, &mut |(number, at), question, found| {
-                let waiting = batches.get_mut(&number).expect("a batch outlives its lookups");
-                let next = waiting.job.on_answer(at, question, found);
-                if next.is_none() {
-                    let member = waiting.job.batch().client.member;
-                    queues.get_mut(&member).expect("it is in a queue").open_lookups -= 1;
-                    waiting.open_lookups -= 1;
-                    done.extend(waiting.is_answered().then_some(number));
-                }
-                next
-            });
-            done.sort_unstable();
-            done.into_iter().for_each(|number| self.finish(number, history, out));
+            self.serve(&chosen, cost_max, history, finder, out);
         }
+    }
+
+    /// Serves members that have come together all in one pass, before their own turns. A lost gateway's members all
+    /// repeat what lies in the same few blocks, and one by one each would have those read again.
+    fn take_joint_turn<D: Disk>(
+        &mut self,
+        members: &[MemberId],
+        history: &HistoryReader<D>,
+        finder: &mut Finder<'_, D>,
+        out: &mut dyn FnMut(Work),
+    ) {
+        let others @ 1.. = members.len().saturating_sub(1) else { return };
+        let batches = members.iter().flat_map(|member| &self.queues[member].by_age);
+        let chosen = Vec::from_iter(batches.flat_map(|it| &self.batches[it].lookups).copied());
+        self.serve(&chosen, finder.cost() + others * TURN_BYTES, history, finder, out);
+    }
+
+    /// Makes the reads that these lookups need, and ends the batches that then have all their answers.
+    fn serve<D: Disk>(
+        &mut self,
+        chosen: &[LookupId],
+        cost_max: usize,
+        history: &HistoryReader<D>,
+        finder: &mut Finder<'_, D>,
+        out: &mut dyn FnMut(Work),
+    ) {
+        let mut done = Vec::new();
+        let Self { lookups, batches, queues, .. } = self;
+        lookups.serve(finder, chosen, cost_max, &mut |(number, at), question, found| {
+            let waiting = batches.get_mut(&number).expect("a batch outlives its lookups");
+            let next = waiting.job.on_answer(at, question, found);
+            if next.is_none() {
+                let member = waiting.job.batch().client.member;
+                queues.get_mut(&member).expect("it is in a queue").open_lookups -= 1;
+                waiting.open_lookups -= 1;
+                done.extend(waiting.is_answered().then_some(number));
+            }
+            next
+        });
+        done.sort_unstable();
+        done.into_iter().for_each(|number| self.finish(number, history, out));
     }
 
     /// The member's oldest batch whose number is at least `from`, or else the newest that has had the fewest turns.

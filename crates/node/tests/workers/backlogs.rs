@@ -272,6 +272,16 @@ fn shuffled_recalls_and_returns_read_each_block_once() {
     }
 }
 
+/// As after the loss of their gateway, each member repeats one offer of the same block.
+#[test]
+fn members_that_come_together_share_the_reads_of_a_block() {
+    let gateway = Gateway::new();
+    let batches = Vec::from_iter((1..=MEMBERS).map(|it| batch(it, [offer(it, EACH - 1)])));
+    let done = gateway.resolve(all_repeats(&batches));
+    assert_eq!(done[0].1, done[batches.len() - 1].1, "the first member's read answers all");
+    replies(done).for_each(|(call, it)| assert_eq!(it, answers_to_offers(&batches[call])));
+}
+
 /// The backlog never needs the newest block, so no read of its own answers the two.
 #[test]
 fn a_backlog_delays_neither_its_members_next_repeat_nor_another_members() {
