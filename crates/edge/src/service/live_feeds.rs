@@ -27,7 +27,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{History, event_queue::EventQueue, stream_watcher::StreamWatcher};
+use super::{
+    History,
+    event_queue::{EventQueue, PAGE_TRANSFERS_MAX},
+    stream_watcher::StreamWatcher,
+};
 use crate::gateway::Gateway;
 
 /// The time between two members' turns.
@@ -37,8 +41,11 @@ const UNUSED_MAX: Duration = Duration::from_millis(8);
 /// A member goes out of turn once it has waited this long, or has this many events.
 const WAIT_MAX: Duration = Duration::from_millis(100);
 const EVENTS_WAITING_MAX: u32 = 128;
-/// Beyond this backoff, turns and full pages grow in proportion to it.
-const SLOWER_FROM: Duration = Duration::from_millis(160);
+/// Beyond this backoff, turns and full pages grow in proportion to it. A crowd's pages are by then as many as its
+/// messages, and cost the gateway nearly as much each.
+const SLOWER_FROM: Duration = Duration::from_millis(40);
+/// But a full page is no longer than this, which leaves room for what comes while it waits for its lane.
+const FULL_PAGE_MAX: u32 = PAGE_TRANSFERS_MAX as u32 / 2;
 /// How often turns are given while no block comes.
 const ROUND_MAX: Duration = Duration::from_millis(4);
 /// A member is followed for at least this long after a reader has come, since a reader that
@@ -247,6 +254,7 @@ impl Followers {
     fn take(&mut self, news: &FeedNews, now: Instant) {
         let (before, mut full) = (self.cleared, Vec::new());
         self.events_max = (f64::from(EVENTS_WAITING_MAX) * self.slowdown()) as u32;
+        self.events_max = self.events_max.min(FULL_PAGE_MAX);
         let blocks = news.blocks.iter().filter(|it| it.height() > before);
         let is_whole = blocks.clone().map(|it| it.height().0).eq(before.0 + 1..=news.newest.0);
         if news.is_partial || !is_whole || blocks.clone().any(|it| it.closes_a_day()) {
