@@ -6,7 +6,9 @@
 //! finds the interval at which the queue stops growing.
 //!
 //! Each try of a shorter interval ends in a queue, which falls on the largest members. So the integral is held for a
-//! while before it leaks, and longer after each try that fails, unless the load has fallen.
+//! while before it leaks, and longer after each try that fails, unless the load has fallen. What is held is a margin
+//! above the value at which the queue began. The value that the integral then reaches says only how long the trouble
+//! lasted, which may have been a snapshot or cold caches.
 
 use std::time::Duration;
 
@@ -20,6 +22,10 @@ const GAIN: f64 = 4.0;
 const COUNTED_QUEUE_MAX: Duration = Duration::from_millis(30);
 const HOLD_MIN: Duration = Duration::from_secs(8);
 const HOLD_MAX: Duration = Duration::from_secs(128);
+/// What is held is this many times the integral at which the queue began, and this much more.
+const MARGIN: (f64, Duration) = (1.25, Duration::from_millis(25));
+/// A queue that grows again sooner than this is still the same one.
+const CALM_MIN: Duration = Duration::from_millis(300);
 /// No more than this is held. At a longer interval, a try costs little beside the waiting that it may save.
 const HELD_MAX: Duration = Duration::from_millis(100);
 /// The load has fallen once it is this part of what made the queue.
@@ -28,6 +34,8 @@ const RELIEF: f64 = 0.75;
 const LEAKS: (f64, f64) = (0.25, 3.0);
 /// And this much besides, so that it ends.
 const LEAK_MIN: Duration = Duration::from_millis(4);
+/// Or this much, while it is above what is held. A try goes slowly, since the queue that ends it shows late.
+const EXCESS_LEAK_MIN: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct Backoff {
@@ -38,6 +46,8 @@ pub(crate) struct Backoff {
     calm_for: Duration,
     load: f64,
     hold: Duration,
+    /// The most of the integral that is held.
+    enough: Duration,
 }
 
 impl Backoff {
@@ -58,6 +68,9 @@ impl Backoff {
                 let has_failed = !self.integral.is_zero();
                 self.hold = if has_failed { (4 * self.hold).min(HOLD_MAX) } else { HOLD_MIN };
             }
+            if self.calm_for >= CALM_MIN || self.integral.is_zero() {
+                self.enough = (self.integral.mul_f64(MARGIN.0) + MARGIN.1).min(HELD_MAX);
+            }
             let counted = standing.min(COUNTED_QUEUE_MAX + self.integral / 4);
             self.integral += counted.mul_f64(GAIN * seconds);
             (self.calm_for, self.load) = (Duration::ZERO, load);
@@ -65,9 +78,10 @@ impl Backoff {
             self.calm_for += length;
             let is_relieved = load <= RELIEF * self.load;
             let is_held = !is_relieved && self.calm_for < self.hold;
-            let held = if is_held { self.integral.min(HELD_MAX) } else { Duration::ZERO };
+            let held = if is_held { self.integral.min(self.enough) } else { Duration::ZERO };
             let kept = (-seconds * if is_relieved { LEAKS.1 } else { LEAKS.0 }).exp();
-            let kept = self.integral.mul_f64(kept).saturating_sub(LEAK_MIN.mul_f64(seconds));
+            let least = if self.integral > self.enough { EXCESS_LEAK_MIN } else { LEAK_MIN };
+            let kept = self.integral.mul_f64(kept).saturating_sub(least.mul_f64(seconds));
             self.integral = kept.max(held);
         }
         self.integral = self.integral.min(most);
