@@ -1,7 +1,9 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, NamedSince, Submission};
-use kestrel_types::{Admin, Batch, Expiry, Height, Identity, KeyId, MemberId, Operation, codec};
+use kestrel_types::{
+    Admin, Batch, Body, Expiry, Height, Identity, KeyId, MemberId, Operation, ReplicaId, codec,
+};
 
 use crate::overdraft::BatchName;
 
@@ -31,6 +33,8 @@ pub struct Cost {
     pub(crate) history_bytes: u64,
     /// How many accounts it may open.
     pub accounts: u64,
+    /// The gateway that forwarded it, if it is in a block.
+    pub(crate) gateway: Option<ReplicaId>,
 }
 
 impl Cost {
@@ -70,7 +74,18 @@ impl Cost {
             transfers: count,
             history_bytes: bytes as u64,
             accounts,
+            gateway: None,
         }
+    }
+
+    /// That of each batch of a block.
+    pub fn of_each(body: &Body) -> Vec<Self> {
+        let mut costs = Vec::from_iter(body.batches.iter().map(Self::of));
+        for parcel in &body.parcels {
+            let gateway = Some(parcel.ticket.replica);
+            costs[parcel.batches.clone()].iter_mut().for_each(|it| it.gateway = gateway);
+        }
+        costs
     }
 }
 

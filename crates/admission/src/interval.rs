@@ -77,15 +77,17 @@ impl Period {
 pub(crate) struct Floors {
     pub(crate) own: Option<Duration>,
     pub(crate) farthest: Option<Duration>,
-    /// While a gateway is down, its members come to the others from afar, and have no time to spare.
-    pub(crate) is_any_down: bool,
+    /// While a gateway is down, its members come to the others from afar, and have no time to spare. A crowd is not
+    /// hurried even so, since it would send far more messages just as fewer replicas have to take them.
+    pub(crate) is_hurried: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct SendInterval {
     planned: Duration,
-    /// The average demand, in which a signed message counts for more.
-    load: f64,
+    /// The averages of the periods' demands.
+    demand: f64,
+    signed_demand: f64,
     /// How long the median member's batches queued, when enough were last answered to tell.
     typical_queue: Duration,
     controller: Backoff,
@@ -102,10 +104,18 @@ impl SendInterval {
     }
 
     pub(crate) fn review(&mut self, mut period: Period, floors: &Floors) {
+        let weight = period.length.div_duration_f64(LOAD_MEMORY).min(1.0);
+        // A rise counts at once. A dip is mostly a moment in which the gateway did not run, or a wave's trough.
+        for (average, seen) in [
+            (&mut self.demand, &mut period.demand),
+            (&mut self.signed_demand, &mut period.signed_demand),
+        ] {
+            *average += (*seen - *average) * weight;
+            *seen = seen.max(*average);
+        }
         self.planned = plan(&mut period, floors);
-        let demand = period.demand.max(SIGNED_MESSAGE_COST * period.signed_demand);
-        self.load += (demand - self.load) * period.length.div_duration_f64(LOAD_MEMORY).min(1.0);
-        let is_busy = self.load > FREE_MESSAGES_PER_SECOND;
+        let load = self.demand.max(SIGNED_MESSAGE_COST * self.signed_demand);
+        let is_busy = load > FREE_MESSAGES_PER_SECOND;
         if let Some(latency) = median(&mut period.latencies, SAMPLES_MIN) {
             let beyond = |floor| latency.saturating_sub(floor + PIPELINE_DELAY);
             self.typical_queue = floors.own.map_or(Duration::ZERO, beyond);
@@ -115,7 +125,7 @@ impl SendInterval {
         // The leader's fair queue lets small batches pass, so only the largest members may wait while those use up
         // the capacity. But one member's flood looks the same. So that counts only while messages are many.
         let seen = if is_busy {
-            (self.typical_queue.max(period.leaders_queue), self.load)
+            (self.typical_queue.max(period.leaders_queue), load)
         } else {
             (self.typical_queue, 0.0)
         };
@@ -133,7 +143,7 @@ fn plan(period: &mut Period, floors: &Floors) -> Duration {
     let needed = enough.clamp(asked / 2, asked);
     let lead = floors.farthest.zip(floors.own).map_or(Duration::ZERO, |(far, own)| far - own);
     let spare = lead.mul_f64(LEAD_SPENT);
-    let planned = if floors.is_any_down {
+    let planned = if floors.is_hurried {
         needed.min(FARTHEST_INTERVAL_MAX + spare).min(ORDINARY_INTERVAL_MAX)
     } else {
         let for_signatures = interval_for(SIGNED_MESSAGE_COST * period.signed_demand);

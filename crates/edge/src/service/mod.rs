@@ -9,6 +9,7 @@
 //! keys      checks of keys that are not yet known to be good
 //! submit    single batches in, answers out
 //! submit stream  the same for a stream, in steps that a lane takes for many streams together
+//! reroutings  which streams hear first that the replicas that serve have changed
 //! roster    the check of a change of the voters
 //! state     reads of the final state
 //! balances  all balances at one height
@@ -46,6 +47,7 @@ mod notices;
 mod payments;
 mod present;
 mod readers;
+mod reroutings;
 mod roster;
 mod state;
 mod statement;
@@ -72,6 +74,7 @@ use self::{
     keys::{Against, KeyChecker},
     live_feeds::LiveFeeds,
     readers::Readers,
+    reroutings::Reroutings,
     stream_watcher::{KeysInUse, StreamWatcher},
 };
 use crate::{admission::Permit, gateway::Gateway};
@@ -94,6 +97,7 @@ pub struct Service {
     keys_in_use: KeysInUse,
     stream_watcher: Arc<StreamWatcher>,
     live_feeds: Arc<LiveFeeds>,
+    reroutings: Reroutings,
     rewinds: Arc<Rewinds>,
     readers: Readers,
     archive_readers: Readers,
@@ -110,6 +114,7 @@ impl Service {
         Arc::new(Self {
             live_feeds: LiveFeeds::start(&gateway, stream_watcher.clone()),
             stream_watcher,
+            reroutings: Reroutings::start(&gateway),
             rewinds: Rewinds::start(),
             readers: Readers::new("reads", HISTORY_THREADS_MAX),
             archive_readers: Readers::new("archive-reads", ARCHIVE_THREADS_MAX),

@@ -2,7 +2,7 @@
 //!
 //! Blocks become final 500 times a second, and the replica renews its status every 5 ms. If
 //! every stream woke for each, waking would be most of the replica's work. Instead two tasks watch
-//! on behalf of all: one passes on which replicas are serving, when that changes; the other,
+//! on behalf of all: one passes on whether this replica is serving, when that changes; the other,
 //! a few times a second while the log grows, checks every key in use in one look at the state.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use kestrel_net::{
     listener::{KnownTokens, Revocation},
     usage::Party,
 };
-use kestrel_types::{Digest, Epoch, Height, HelloToken, Identity, MemberKey, ReplicaId};
+use kestrel_types::{Digest, Height, HelloToken, Identity, MemberKey, ReplicaId};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
@@ -29,8 +29,6 @@ const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct StreamWatcher {
     serving: watch::Receiver<bool>,
     knows_date: watch::Receiver<bool>,
-    /// The replicas that serve. Members must hear of a change at once.
-    routing: watch::Receiver<(Epoch, u16)>,
     archived: watch::Receiver<Height>,
     /// The height up to which every stream that is not marked as revoked may see the history.
     cleared: watch::Receiver<Height>,
@@ -121,16 +119,15 @@ impl Service {
 impl StreamWatcher {
     pub(super) fn start(gateway: &Gateway, keys: KeysInUse) -> Arc<Self> {
         let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
-        let (routing, knows_date) = (watch::Sender::default(), watch::Sender::new(false));
+        let knows_date = watch::Sender::new(false);
         let stream_watcher = Arc::new(Self {
-            routing: routing.subscribe(),
             serving: serving.subscribe(),
             knows_date: knows_date.subscribe(),
             archived: gateway.archived(),
             cleared: cleared.subscribe(),
             keys,
         });
-        tokio::spawn(follow_status(gateway.clone(), serving, knows_date, routing));
+        tokio::spawn(follow_status(gateway.clone(), serving, knows_date));
         tokio::spawn(stream_watcher.clone().tick(gateway.clone(), cleared));
         stream_watcher
     }
@@ -141,12 +138,6 @@ impl StreamWatcher {
 
     pub(super) fn knows_date(&self) -> watch::Receiver<bool> {
         self.knows_date.clone()
-    }
-
-    pub(super) fn routing(&self) -> watch::Receiver<(Epoch, u16)> {
-        let mut routing = self.routing.clone();
-        routing.mark_unchanged();
-        routing
     }
 
     pub(super) fn cleared(&self) -> watch::Receiver<Height> {
@@ -196,7 +187,6 @@ async fn follow_status(
     gateway: Gateway,
     serving: watch::Sender<bool>,
     knows_date: watch::Sender<bool>,
-    routing: watch::Sender<(Epoch, u16)>,
 ) {
     let mut status = gateway.status();
     loop {
@@ -204,8 +194,6 @@ async fn follow_status(
         for (flag, value) in [(&serving, now.serving), (&knows_date, now.date.is_known)] {
             flag.send_if_modified(|before| std::mem::replace(before, value) != value);
         }
-        let set = (now.newest_epoch, now.serving_set());
-        routing.send_if_modified(|before| std::mem::replace(before, set) != set);
         if status.changed().await.is_err() {
             return;
         }

@@ -5,14 +5,11 @@
 use std::{
     collections::VecDeque,
     sync::Arc,
-    task::{Context, Poll, Waker},
+    task::{Context, Waker},
     time::{Duration, Instant},
 };
 
-use futures_util::{
-    StreamExt,
-    stream::{self, BoxStream},
-};
+use futures_util::{FutureExt, future::BoxFuture};
 use kestrel_admission::{AdmissionControl, Refusal, Session, Taken, Unverified};
 use kestrel_api::{Problem, pb};
 use kestrel_net::{
@@ -23,7 +20,12 @@ use kestrel_replica::{Status, Submission};
 use kestrel_types::{Identity, MemberKey, ReadToken, TimelineId};
 use parking_lot::Mutex;
 
-use super::{Service, access::bad_key, stream_watcher::Pass};
+use super::{
+    Service,
+    access::bad_key,
+    reroutings::{Routing, Subscription},
+    stream_watcher::Pass,
+};
 use crate::{decoding::decoded, replica::Ended};
 
 /// Keep-alives leave up to this early, so that those of many streams share one wake-up of the thread.
@@ -49,19 +51,15 @@ pub(crate) struct SubmitStream {
     ending: Option<Result<(), Problem>>,
     /// Set once a batch has ended with its outcome unknown. No reply can say that, so the stream fails.
     failure: Option<Problem>,
-    /// The replicas that serve have changed, which the member must hear at once.
-    is_rerouted: bool,
+    /// What the member knows of the replicas that serve. `None` if it has yet to hear that this one does not.
+    told: Option<Routing>,
     finished: Arc<Finished>,
     /// Whether the last response had no room for all of those.
     has_more_finished: bool,
-    alerts: BoxStream<'static, Alert>,
+    /// `None` once the key has been revoked.
+    revocation: Option<BoxFuture<'static, ()>>,
+    _reroutings: Subscription,
     _pass: Pass,
-}
-
-/// What seldom happens to a stream.
-enum Alert {
-    Revoked,
-    Rerouted,
 }
 
 /// The batches that have come to their ends. They are never more than the stream owes.
@@ -74,6 +72,7 @@ struct Finished {
 pub(crate) struct Outlook {
     pub(super) now: Instant,
     pub(super) status: Arc<Status>,
+    routing: Routing,
     timeline: TimelineId,
     is_open_to_all: bool,
     connections: u32,
@@ -100,15 +99,10 @@ impl Service {
     ) -> Result<SubmitStream, Problem> {
         let pass = self.issue_pass(key).await?;
         let check = self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?;
-        let mut routing = self.stream_watcher.routing();
-        if !self.stream_watcher.is_serving() {
-            routing.mark_changed();
-        }
+        let reroutings = self.reroutings.subscribe(key.identity.member, lane.clone());
+        // It is read second, so that no change is missed.
+        let status = self.gateway.current_status();
         let mut revoked = pass.revoked.clone();
-        let revocation = stream::once(async move { (revoked.changed().await, Alert::Revoked).1 });
-        let reroutings = stream::unfold(routing, |mut routing| async {
-            routing.changed().await.ok().map(|()| (Alert::Rerouted, routing))
-        });
         let service = self.clone();
         Ok(SubmitStream {
             sender: key.identity,
@@ -121,10 +115,11 @@ impl Service {
             bare_ids_noted_at: None,
             ending: None,
             failure: None,
-            is_rerouted: false,
+            told: status.serving.then(|| Routing::of(&status)),
             finished: Arc::new(Finished { batches: Mutex::default(), lane }),
             has_more_finished: false,
-            alerts: stream::select(revocation, reroutings).boxed(),
+            revocation: Some(async move { _ = revoked.changed().await }.boxed()),
+            _reroutings: reroutings,
             _pass: pass,
             service: self.clone(),
         })
@@ -134,6 +129,7 @@ impl Service {
         let (status, gateway) = (self.gateway.current_status(), &self.gateway);
         Outlook {
             now: Instant::now(),
+            routing: Routing::of(&status),
             timeline: status.timeline.id(gateway.cluster()),
             is_open_to_all: gateway.lockout().only_key().is_none(),
             connections: gateway.connections(),
@@ -159,7 +155,7 @@ impl SubmitStream {
     /// Whether it takes another message.
     pub(crate) fn has_room(&self) -> bool {
         let is_open = self.ending.is_none() && self.failure.is_none();
-        is_open && self.session.has_room() && !self.session.has_news()
+        is_open && self.session.has_room() && !self.session.holds_replies()
     }
 
     /// Takes a message, an error that ends the input, or its end.
@@ -271,13 +267,10 @@ impl SubmitStream {
 
 /// Output.
 impl SubmitStream {
-    /// Looks for what seldom happens, and has `context` woken when it next does.
+    /// Looks for its key's revocation, and has `context` woken when that comes.
     pub(crate) fn watch(&mut self, context: &mut Context<'_>) {
-        while let Poll::Ready(Some(alert)) = self.alerts.poll_next_unpin(context) {
-            match alert {
-                Alert::Revoked => _ = self.ending.get_or_insert_with(|| Err(bad_key())),
-                Alert::Rerouted => self.is_rerouted = true,
-            }
+        if self.revocation.take_if(|it| it.poll_unpin(context).is_ready()).is_some() {
+            self.ending.get_or_insert_with(|| Err(bad_key()));
         }
     }
 
@@ -318,7 +311,7 @@ impl SubmitStream {
         }
         self.resize_lease();
         let is_silent = self.keep_alive_at().is_some_and(|at| at <= outlook.now);
-        if self.session.has_news() || self.is_rerouted || is_silent {
+        if self.session.has_news() || self.told != Some(outlook.routing) || is_silent {
             return Due::Response;
         }
         self.ending.take_if(|_| !self.session.owes()).map_or(Due::Nothing, Due::End)
@@ -332,7 +325,7 @@ impl SubmitStream {
         control: &mut AdmissionControl,
         token: ReadToken,
     ) -> pb::SubmitResponse {
-        self.is_rerouted = false;
+        self.told = Some(Routing::of(control.status()));
         let mut response = self.session.respond(now, control, outlook.connections);
         if !response.replies.is_empty() {
             response.token = token.0;

@@ -11,7 +11,7 @@ use kestrel_types::{Admin, FinalBlock, Height, MemberId, Operation};
 /// Charges the members for their batches in these blocks.
 pub(crate) fn charge(admission: &SharedAdmission, now: Duration, blocks: &[FinalBlock]) {
     for executed in blocks.iter().map(|block| &block.executed) {
-        let costs = Vec::from_iter(executed.body.batches.iter().map(Cost::of));
+        let costs = Cost::of_each(&executed.body);
         admission.lock().on_final_block(now, executed.header.time, &costs);
     }
 }
