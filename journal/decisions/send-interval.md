@@ -1,6 +1,6 @@
 # One send interval, and a backoff that settles
 
-**Status:** current. 300,000 signed operations a second from 10,000 members still do not fit on one machine.
+**Status:** partly replaced by [a gateway in a crowd](a-gateway-in-a-crowd.md), which holds less of the backoff. 300,000 signed operations a second from 10,000 members still do not fit on one machine.
 
 **Summary:** The interval is a planned part, bounded by the gateway's floor, plus a backoff that follows the leader's standing queue and holds what worked. The Rust client counts it from a message's first request.
 
