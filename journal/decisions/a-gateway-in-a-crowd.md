@@ -50,7 +50,19 @@ No controller helped where the capacity keeps dipping below the load.
 
 **Pages slow with the backoff from 40 ms,** and not from 160. At a backoff of 100 ms the seven gateways wrote up to 44,000 pages a second beside 37,000 responses. With the slower pages, and 30,000 responses, the lanes took 4.65 cores in place of 5.19, and the generator's 3.36 in place of 3.91. A payee hears of an offer later, by up to the backoff.
 
+## All changes together
 
+These runs alternated, with the same generator. The machine's load average was 100 to 200, from other work at idle priority, and that decided more than the build did.
+
+| | `b385fea5` | With these changes |
+|---|---|---|
+| A gateway is killed at 200,000 a second: the longest wait, ms | 1,717 (and the 1,745 and 1,305 above) | 680; 892; 1,941 with 15% steal |
+| 240,000 a second, which is 300,000 for 30 cores: the worst site's p99, ms | 500; 377; 623 | 465; 348; 607 |
+| Its whole payment's p99, ms | 912; 747; 1,102 | 902; 756; 1,227 |
+| One gateway's share of 700,000, with no backoff: p99, ms; cores of its lanes | 32; 2.12 | 33; 2.18 |
+
+**Neither target is shown to be met.** In the run of 680 ms, the p99 was about 240 before the kill, and a repeat has waited that long when its member moves. The gain at 240,000 is within the noise.
+There the cores are full at any interval: with a backoff of 100 to 300 ms, the seven replicas take 17 cores and the generator and the proxy 5.7. The backoff then does what it should, and only less work for each operation, or more cores, can shorten it.
 
 ## The roofline of a gateway
 

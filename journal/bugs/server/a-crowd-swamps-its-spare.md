@@ -1,6 +1,6 @@
 # A lost gateway's members waited over a second at their spare
 
-**Status:** fixed.
+**Status:** fixed. On cores that are full the wait is still 0.7 to 0.9 s.
 
 ## How it showed
 
