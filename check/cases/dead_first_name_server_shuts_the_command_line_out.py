@@ -1,4 +1,4 @@
-# Verdict: fails (outside)
+# Verdict: holds (outside)
 """The first of a member's two name servers is down, so each lookup takes the resolver's default of 5 s.
 
 Expected: a payment is made within the default deadline of 10 s.

@@ -1,4 +1,4 @@
-# Verdict: fails (client)
+# Verdict: holds (client)
 """A command reads a balance with a deadline of one second. The replica that it dials first is silent, as if paused.
 
 Promised (docs/guarantees.md): a paused minority costs only time, and no stall is listed for this. ledger.proto lets

@@ -282,6 +282,7 @@ impl Client {
     /// for a connection to one more, and begins a new round.
     async fn pick(&self, round: &mut Round) -> Result<Option<(ReplicaId, Channel)>, Error> {
         let mut routes = self.0.routes.clone();
+        self.hurry();
         // An observer may come to serve while no voter can be reached.
         let known = |it: &Routes| {
             !it.channels.is_empty() || it.view.denial().is_some() || self.0.observers.is_some()
@@ -297,6 +298,18 @@ impl Client {
         Ok(untried)
     }
 
+    /// A read is about to wait for a first replica, so a client that dials only one must dial them all.
+    pub(crate) fn hurry(&self) {
+        if self.0.routes.borrow().channels.is_empty() {
+            self.need_replicas(1);
+        }
+    }
+
+    fn need_replicas(&self, count: usize) {
+        self.0.shared.replicas_needed.fetch_max(count, Ordering::Relaxed);
+        self.nudge();
+    }
+
     /// The next replica of this round, if any is usable now.
     pub(crate) fn untried(&self, round: &mut Round) -> Option<(ReplicaId, Channel)> {
         let untried = self
@@ -308,10 +321,8 @@ impl Client {
             .find(|(id, _)| !round.tried.contains(id))
             .cloned();
         let needed = round.tried.len() + 1;
-        let has_none = untried.is_none() && round.tried.is_empty();
-        if has_none || needed > KEPT && (untried.is_some() || !round.met_overload) {
-            self.0.shared.replicas_needed.fetch_max(needed, Ordering::Relaxed);
-            self.nudge();
+        if needed > KEPT && (untried.is_some() || !round.met_overload) {
+            self.need_replicas(needed);
         }
         untried.inspect(|(id, _)| round.tried.push(*id))
     }
@@ -343,11 +354,11 @@ impl Client {
         None
     }
 
-    /// Ends once the client has given up `replica` for another. Meanwhile it has that one pinged now and then.
+    /// Ends once the client prefers another to `replica`. Meanwhile it has that one pinged now and then.
     pub(crate) async fn until_left(&self, replica: Option<ReplicaId>, doubt_after: Duration) {
         let Some(id) = replica else { return std::future::pending().await };
         let mut routes = self.0.routes.clone();
-        let has_left = |it: &Routes| !it.view.usable.is_empty() && !it.view.usable.contains(&id);
+        let has_left = |it: &Routes| it.view.usable.first().is_some_and(|best| *best != id);
         while timeout(doubt_after, routes.wait_for(has_left)).await.is_err() {
             self.doubt(id);
         }

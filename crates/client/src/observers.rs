@@ -49,6 +49,7 @@ impl Client {
             let is_dialing = view.troubles.0.iter().any(|(_, it)| *it == Trouble::Connecting);
             !channels.is_empty() || !(view.troubles.0.is_empty() || is_dialing)
         };
+        observers.hurry();
         let patience = observers.0.started + FIRST_CONNECTION_MAX;
         drop(timeout_at(patience.into(), routes.wait_for(is_known)).await);
         while let Some(route) = observers.untried(&mut round) {

@@ -1,7 +1,8 @@
-//! A TCP connection whose keep-alive probes are frequent only until the replica has answered.
+//! A TCP connection with room for a feed's backlog, whose keep-alive probes are frequent only until the replica has answered.
 
 use std::{
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::Pin,
     sync::{
         Arc,
@@ -15,9 +16,11 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     time::{sleep, timeout},
 };
+
+use crate::lookup::Name;
 
 /// The kernel repeats a SYN ever more rarely, so after this long a new dial finds a machine sooner.
 const SYN_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -49,9 +52,10 @@ pub(crate) struct Tcp {
 }
 
 impl Tcp {
-    pub(crate) async fn connect(address: &str, answered: Answered) -> io::Result<Self> {
-        let stream = dial(address).await?;
+    pub(crate) async fn connect(name: &Name, answered: Answered) -> io::Result<Self> {
+        let stream = dial_any(name.addresses().await?).await?;
         stream.set_nodelay(true)?;
+        widen(&stream);
         probe_after(&stream, PROBE_INTERVAL)?;
         Ok(Self { stream, answered: Some(answered) })
     }
@@ -66,7 +70,11 @@ impl Tcp {
 /// Dials each address of `HOST:PORT` as soon as the one before has failed or is late, and takes the first that answers.
 /// That is Happy Eyeballs (RFC 8305).
 pub async fn dial(name: &str) -> io::Result<TcpStream> {
-    let (mut addresses, mut dials) = (lookup_host(name).await?.peekable(), FuturesUnordered::new());
+    dial_any(Name::new(name).addresses().await?).await
+}
+
+async fn dial_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut addresses, mut dials) = (addresses.into_iter().peekable(), FuturesUnordered::new());
     let mut failure = io::Error::other("the name has no address");
     loop {
         dials.extend(addresses.next().map(|it| timeout(SYN_WAIT_MAX, TcpStream::connect(it))));
@@ -79,6 +87,23 @@ pub async fn dial(name: &str) -> io::Result<TcpStream> {
             },
             () = sleep(NEXT_ADDRESS_AFTER), if addresses.peek().is_some() => {}
         }
+    }
+}
+
+/// Linux sizes a receive window by what the connection has carried, and a spare has carried only pings. But it makes
+/// room for a low-water mark, and keeps that room when the mark is lowered again. A refusal costs only time.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn widen(stream: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    for mark in [crate::tls::STREAM_WINDOW_BYTES, 1] {
+        use std::os::fd::AsRawFd;
+        let (socket, level, name) = (stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT);
+        let (value, length) = ((&raw const mark).cast(), size_of_val(&mark) as libc::socklen_t);
+        #[expect(unsafe_code, reason = "socket2 does not wrap SO_RCVLOWAT")]
+        // SAFETY: `value` points to `length` bytes that outlive the call, which only reads them.
+        unsafe {
+            libc::setsockopt(socket, level, name, value, length)
+        };
     }
 }
 
@@ -139,10 +164,21 @@ mod tests {
 
     use super::*;
 
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_new_connection_has_room_for_a_feeds_backlog() -> io::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let name = Name::new(&listener.local_addr()?.to_string());
+        let tcp = Tcp::connect(&name, Answered::default()).await?;
+        assert!(SockRef::from(&tcp.stream).recv_buffer_size()? >= 1 << 20);
+        Ok(())
+    }
+
     #[tokio::test]
     async fn probes_are_frequent_until_the_replica_has_answered() -> io::Result<()> {
         let (listener, answered) = (TcpListener::bind("127.0.0.1:0").await?, Answered::default());
-        let mut tcp = Tcp::connect(&listener.local_addr()?.to_string(), answered.clone()).await?;
+        let name = Name::new(&listener.local_addr()?.to_string());
+        let mut tcp = Tcp::connect(&name, answered.clone()).await?;
         let (mut replica, _) = listener.accept().await?;
         replica.write_all(b"ab").await?;
         for idle in [PROBE_INTERVAL, OPEN_IDLE_MAX] {

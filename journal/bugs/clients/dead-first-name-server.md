@@ -1,6 +1,6 @@
 # A dead first name server shuts the command line out
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,9 @@ The Rust client gives up each dial while it looks the name up, and then begins t
 
 ## Fix
 
-None yet. A lookup should outlive its dial.
+A [lookup](../../../crates/client/src/lookup.rs) now outlives its dial, and the next dial takes it up. Its addresses hold for as long again as it took, because a dial can also be given up just after its lookup has ended.
+A prompt lookup is therefore still made anew for each dial, and a changed address is noticed as soon as before.
 
 ## Test
 
-[`dead_first_name_server_shuts_the_command_line_out`](../../../check/cases/dead_first_name_server_shuts_the_command_line_out.py) is expected to fail.
+[`dead_first_name_server_shuts_the_command_line_out`](../../../check/cases/dead_first_name_server_shuts_the_command_line_out.py) holds.

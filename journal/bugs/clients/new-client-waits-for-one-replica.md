@@ -1,6 +1,6 @@
 # A new client waits 1.5 s for one silent replica
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ A new Rust client dials one replica first, and only a queued request hurries it.
 
 ## Fix
 
-None yet. Both should wake the driver before they wait.
+Both now call `Client::hurry` before they wait, which has the client dial every replica.
 
 ## Test
 
-[`new_client_waits_for_one_silent_replica`](../../../check/cases/new_client_waits_for_one_silent_replica.py) is expected to fail.
+[`new_client_waits_for_one_silent_replica`](../../../check/cases/new_client_waits_for_one_silent_replica.py) holds. It does not cover observers.
