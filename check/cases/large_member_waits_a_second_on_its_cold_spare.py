@@ -1,4 +1,4 @@
-# Verdict: fails (failover)
+# Verdict: holds (failover)
 """A member's connection has shown its key and carried a few small calls, as a client's spare connection has.
 
 Promised (docs/performance.md): one machine's failure costs a member at most 600 ms, which is a few round trips.

@@ -1,6 +1,6 @@
 # Leaving a starved gateway, and finding the best with few handshakes
 
-**Status:** current. 10,000 members do not connect within 3 s.
+**Status:** partly replaced by [sick gateways](sick-gateways.md) and [warm spares](warm-spares.md). 10,000 members do not connect within 3 s.
 
 **Summary:** A starved gateway says so and its peers report it, unless they lag too. An idle client dials one replica and rules most others out by their round trips. A crowd that loses a replica makes only the handshakes that are due.
 

@@ -82,6 +82,50 @@ def test_a_gateway_that_two_others_beat_only_slightly_keeps_one_spare() -> None:
     assert (network.gateway(), network.open()) == (0, {0, 1})
 
 
+def test_a_gateway_that_still_speaks_is_left_once_it_is_unlisted_and_a_batch_is_late() -> None:
+    network = Network([2, 20, 40])
+    network.route.sent(network.now_ms / 1e3, 1, 100)
+    network.route.oldest_sent_at = network.now_ms / 1e3
+    network.say(1, gateways=network.listing(without=0))
+    network.run(90)
+    assert network.gateway() == 0
+    for time_ms in 20, 5000:
+        network.run(time_ms)
+        assert (network.gateway(), network.route.replicas[0].batches_owed) == (1, 0)
+
+
+def test_a_gateway_that_keeps_falling_silent_is_avoided_for_longer() -> None:
+    network = Network([2, 20, 40])
+    for away_s in 1, 8, 60:
+        network.pause_gateway()
+        network.paused.clear()
+        network.run(1000 * away_s - 50)
+        assert network.gateway() == 1
+        network.run(100)
+        assert network.gateway() == 0
+
+
+def test_the_clients_of_a_crowd_scatter_over_the_spares_that_are_nearly_as_good() -> None:
+    for draws, spare in ((0.9, 0.1, 0.2, 0), 1), ((0.9, 0.2, 0.1, 0), 2):
+        network = Network([2, 20, 40, 90])
+        for replica, draw in zip(network.route.replicas, draws, strict=True):
+            replica.draw = draw
+        crowded = SubmitResponse(credit=1, reconnect_spread_ms=4000)
+        network.route.heard(network.now_ms / 1e3, network.route.replicas[1], crowded)
+        network.run(3000)
+        assert (network.gateway(), network.open()) == (0, {0, spare})
+
+
+def test_only_a_busy_client_pads_pings_to_its_spare() -> None:
+    for size_bytes, paddings_kib in (6000, [12, 24, 48, 64]), (300, []):
+        network, sent = Network([2, 60]), list[int]()
+        for _ in range(800):
+            warming = network.route.sent(network.now_ms / 1e3, 1, size_bytes)
+            sent += [warming[1] >> 10] if warming else []
+            network.run(1)
+        assert sent == paddings_kib
+
+
 def test_a_gateway_that_is_only_slow_is_never_left() -> None:
     network = Network([2, 10, 20])
     network.route.replicas[0].sent(network.now_ms / 1e3, 1)

@@ -1,19 +1,27 @@
-//! Whether this gateway is so short of CPU time that its members would be answered sooner elsewhere.
+//! Whether this gateway's members would be answered sooner elsewhere.
 //!
-//! It is if its process keeps being stopped, as under a quota, if its executor is left far behind, or if the
-//! replica's own thread is stuck while streams are served. None of that counts while its peers lag too: members that
-//! moved then would only add their repeats to the overload.
+//! They would if it stays behind the majority, whether for its executor, its disk, its link or its share of the CPU.
+//! A certificate shows that a majority is ahead, so trouble that all replicas share never counts. A replica that does
+//! not run cannot see that, and goes by its own stalls, provided that its peers are prompt.
+//!
+//! A gateway may keep up only while it has no members. So it stays slow for far longer after each relapse.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use kestrel_replica::Status;
+use kestrel_types::{Height, ReplicaRole};
 
 /// A replica renews its status with every heartbeat at least, so a gap of two is a stall.
 const STALL: Duration = Duration::from_millis(60);
 /// One pause is not slowness. This many are, if the replica ran for less than a stall between each and the next.
 const STALLS_IN_A_ROW: u32 = 3;
-/// The leader waits for an executor that is a fifth as far behind, unless that is much slower than the others.
-const EXECUTE_WAIT_MAX: Duration = Duration::from_millis(160);
+/// How long a block may be known to be certified, and not be final here. Members that then move still meet 600 ms.
+const BEHIND_MAX: Duration = Duration::from_millis(250);
+/// This much is worth a move too, once it has stood for so long that it is no hiccup.
+const STANDING_BEHIND_MAX: Duration = Duration::from_millis(160);
+const STANDING_AFTER: Duration = Duration::from_millis(300);
+/// In an overload only this counts. It is about to stop serving, and its members would then repeat their backlogs.
+const OVERLOADED_BEHIND_MAX: Duration = Duration::from_millis(450);
 /// With a longer queue at the leader the cluster is overloaded. An executor then falls behind for serving its members
 /// alone, and the repeats of those that left would put the next gateway behind.
 const QUEUE_MAX: Duration = Duration::from_millis(100);
@@ -25,7 +33,12 @@ const PEER_LAG_MAX: Duration = Duration::from_millis(12);
 const FIRST_PEER_LAG_MAX: Duration = Duration::from_millis(6);
 /// Streams may run a moment before the replica's thread after a pause of the whole process, but not this long.
 const STUCK_FOR: Duration = Duration::from_millis(100);
-const HELD_FOR: Duration = Duration::from_secs(1);
+/// It is slow until this long after the last sign of that. Each relapse begins a longer hold, by this factor.
+const HOLD_MIN: Duration = Duration::from_secs(1);
+const HOLD_FACTOR: u32 = 6;
+const HOLD_MAX: Duration = Duration::from_secs(36);
+/// Members are back within 3 s of the end of a hold. A sign that comes within this time is put down to them.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Starvation {
@@ -33,8 +46,13 @@ pub(crate) struct Starvation {
     stall_ended_at: Duration,
     /// When a stream first found that the newest status was a stall old.
     found_stale_at: Option<Duration>,
-    overloaded_until: Duration,
-    until: Duration,
+    overloaded_until: Option<Duration>,
+    /// The certified heights that are not final here, each with when it became known. The first is the oldest.
+    awaited: VecDeque<(Height, Duration)>,
+    behind_since: Option<Duration>,
+    /// The length of the last hold, and its end.
+    held_for: Duration,
+    until: Option<Duration>,
 }
 
 impl Starvation {
@@ -46,14 +64,48 @@ impl Starvation {
         }
         let is_stalling = status.at < self.stall_ended_at + STALL && is_alone(self.stalls, status);
         if status.admission.is_some_and(|it| it.queue_delay > QUEUE_MAX) {
-            self.overloaded_until = status.at + RECOVERY;
+            self.overloaded_until = Some(status.at + RECOVERY);
+        } else if self.overloaded_until.take_if(|until| *until <= status.at).is_some() {
+            // What it could not carry then says nothing of the present load.
+            self.until = None;
         }
-        let is_behind = status.holds_batches
-            && status.execute_wait > EXECUTE_WAIT_MAX
-            && status.at >= self.overloaded_until;
-        if is_stalling || is_behind && do_most_peers_keep(PEER_LAG_MAX, status) {
-            self.until = status.at + HELD_FOR;
+        if self.is_behind(status) || is_stalling {
+            self.hold(status.at);
         }
+    }
+
+    fn hold(&mut self, now: Duration) {
+        if let Some(until) = self.until.as_mut().filter(|until| now < **until) {
+            return *until = (*until).max(now + HOLD_MIN);
+        }
+        let is_relapse = self.until.is_some_and(|until| now < until + RELAPSE_WITHIN);
+        self.held_for =
+            if is_relapse { (self.held_for * HOLD_FACTOR).min(HOLD_MAX) } else { HOLD_MIN };
+        self.until = Some(now + self.held_for);
+    }
+
+    fn is_behind(&mut self, status: &Status) -> bool {
+        let lag = self.lag(status);
+        self.behind_since =
+            (lag > STANDING_BEHIND_MAX).then(|| self.behind_since.unwrap_or(status.at));
+        if self.overloaded_until.is_some() {
+            return lag > OVERLOADED_BEHIND_MAX;
+        }
+        lag > BEHIND_MAX
+            || self.behind_since.is_some_and(|since| status.at >= since + STANDING_AFTER)
+    }
+
+    /// How long it has been serving while it knew of a certified block that is not final here. A replica that is half
+    /// a second behind stops serving, which bounds the record.
+    fn lag(&mut self, status: &Status) -> Duration {
+        if self.awaited.back().is_none_or(|(height, _)| *height < status.certified) {
+            self.awaited.push_back((status.certified, status.at));
+        }
+        // An observer is always behind by the way from its source.
+        let counts = status.serving && status.role == ReplicaRole::Voter;
+        let is_over = |height| height <= status.final_header.height || !counts;
+        while self.awaited.pop_front_if(|(height, _)| is_over(*height)).is_some() {}
+        self.awaited.front().map_or(Duration::ZERO, |(_, since)| status.at - *since)
     }
 
     /// After a stall, streams may get their turn before the newest `status` is renewed.
@@ -61,7 +113,9 @@ impl Starvation {
         let is_stuck = now >= status.at + STALL
             && now >= *self.found_stale_at.get_or_insert(now) + STUCK_FOR
             && do_most_peers_keep(PEER_LAG_MAX, status);
-        is_stuck || now < self.until || is_alone(self.stalls_between(status.at, now), status)
+        is_stuck
+            || self.until.is_some_and(|until| now < until)
+            || is_alone(self.stalls_between(status.at, now), status)
     }
 
     /// How many stalls in a row there have been, if this gap between two statuses is one. Otherwise zero.

@@ -341,7 +341,8 @@ pub(crate) fn conversations() -> Vec<Vec<u8>> {
         pb::Batch { timeline: Some(7), ..Default::default() },
         pb::Batch { requests, signature: signed.map(|it| (*it).into()), ..Default::default() },
     ] {
-        let message = pb::SubmitRequest { batches: vec![batch], ping: 0 }.encode_to_vec();
+        let message =
+            pb::SubmitRequest { batches: vec![batch], ..Default::default() }.encode_to_vec();
         let flood = [open(0), step(Step::Message, 14 << 4, &message), step(Step::Wait, 15, &[])];
         seeds.push([&submit[..], &window(0), &flood.concat().repeat(2)].concat());
     }

@@ -8,7 +8,7 @@
 //!
 //! Linux also sizes a receive window by what the link has carried so far. Between two followers that
 //! is a trickle of votes, until one of them is elected and sends a backlog through 60 KB a round
-//! trip. So a link between replicas is given its window when it opens.
+//! trip. So a link between replicas is given its window when it opens, and a member's connection when it shows its key.
 
 use std::{convert::Infallible, io, net::SocketAddr, time::Duration};
 
@@ -48,6 +48,14 @@ pub fn limit_unsent(listener: &std::net::TcpListener) {
     let _ = SockRef::from(listener).set_tcp_notsent_lowat(128 << 10);
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(listener).set_tcp_user_timeout(Some(UNREAD_MAX));
+}
+
+/// Has a lost retransmission repeated after the same timeout, and not twice that, while few segments are in flight.
+/// A listener passes this on too.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn retransmit_evenly(listener: &std::net::TcpListener) {
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(listener).set_tcp_thin_linear_timeouts(true);
 }
 
 /// Has the kernel give up on bytes that stay unacknowledged for this long, even after the socket is closed.
@@ -124,11 +132,12 @@ fn renew(socket: &Socket) {
 ///
 /// Linux makes room for a socket's low-water mark, and keeps that room when the mark is lowered
 /// again. `SO_RCVBUF` would stop at `rmem_max`, 208 KiB on most machines, and forbid any growth.
-pub fn widen(#[allow(unused_variables)] stream: &TcpStream) -> io::Result<()> {
+pub fn widen(#[allow(unused_variables)] stream: &impl std::os::fd::AsFd) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     for mark in [WINDOW_BYTES, 1] {
         use std::os::fd::AsRawFd;
-        let (socket, level, name) = (stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT);
+        let (socket, level, name) =
+            (stream.as_fd().as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT);
         let (value, length) = ((&raw const mark).cast(), size_of_val(&mark) as libc::socklen_t);
         #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps SO_RCVLOWAT")]
         // SAFETY: `value` points to `length` bytes that outlive the call, which only reads them.

@@ -450,15 +450,14 @@ class Driver:
         had_gateway = route.gateway is not None
         if self._epoch != self.directory.profile.epoch:
             self._follow()
+        route.oldest_sent_at = outbox.oldest_sent_at(route.gateway)
         for replica, action in [] if self._is_closed else route.poll(now):
             self._act(replica, action)
         if error := self._hopeless():
             for batch in list(outbox.batches.values()):
                 outbox.fail(batch, error)
-        timeline, is_thin = self._continuity.timeline, route.line.seems_thin()
-        while route.gateway and (
-            message := outbox.next_message(now, route.gateway, timeline, is_thin)
-        ):
+        timeline = self._continuity.timeline
+        while route.gateway and (message := outbox.next_message(now, route.gateway, timeline)):
             self._send(now, route.gateway, message)
         if route.gateway and not had_gateway:
             self._got_gateway.notify_all()
@@ -539,10 +538,11 @@ class Driver:
         self._links.pop(replica.id).close()
 
     def _send(self, now: float, replica: Replica, message: SubmitRequest) -> None:
-        line = self._route.line
-        allowance_s = line.allowance_s(message.ByteSize()) if line.seems_thin() else 0.0
-        replica.sent(now, len(message.batches), allowance_s)
+        warming = self._route.sent(now, len(message.batches), message.ByteSize())
         self._links[replica.id].unsent.put(message)
+        if warming:
+            spare, padding_bytes = warming
+            self._links[spare.id].unsent.put(SubmitRequest(padding=bytes(padding_bytes)))
 
 
 def _metadata(ended: grpc.Call, name: str) -> str | None:

@@ -14,6 +14,7 @@ from .route import Replica
 from .since import NO_SINCE, Since
 from .v1 import ledger_pb2, operation_pb2, problem_pb2
 from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
+from .warmth import FIRST_FLIGHT_BYTES
 
 MESSAGE_BYTES_MAX = 2 << 20
 # The most bytes of details in one batch, and in one message.
@@ -83,6 +84,8 @@ class Outbox:
         self._ended_timelines = ended_timelines
         self.batches: dict[int, Batch] = {}
         self._ids, self._sent_at = itertools.count(), -math.inf
+        # Whether the last message was closed for its size, so that the next need not wait.
+        self._is_cut_short = False
         # Batches whose callers gave up. Their replicas still count them against the credit.
         self._given_up: dict[int, Batch] = {}
 
@@ -139,21 +142,28 @@ class Outbox:
                 batch.held_by = None
                 batch.is_repeat = True
 
+    def oldest_sent_at(self, replica: Replica | None) -> float:
+        """When the oldest batch was sent, if `replica` holds it. Otherwise infinity."""
+        oldest = next(iter(self.batches.values()), None)
+        is_held = oldest and replica and oldest.held_by is replica
+        return oldest.retry_at if is_held and oldest and oldest.retry_at is not None else math.inf
+
     def next_message(
-        self, now: float, gateway: Replica, timeline: int = 0, is_thin: bool = False
+        self, now: float, gateway: Replica, timeline: int = 0
     ) -> ledger_pb2.SubmitRequest | None:
         """All that the gateway's credit and send interval allow, and that fits in one message.
 
-        A new batch that names no timeline is bound to `timeline`. If the line `is_thin`, the
-        message is short, since no batch is answered before all of its message has arrived.
+        A new batch that names no timeline is bound to `timeline`. The message is short, since no
+        batch is answered before all of its message has arrived.
         """
-        if now < self._sent_at + min(gateway.send_interval_s, ORDINARY_INTERVAL_MAX_S):
+        interval_s, self._is_cut_short = 0 if self._is_cut_short else gateway.send_interval_s, False
+        if now < self._sent_at + min(interval_s, ORDINARY_INTERVAL_MAX_S):
             return None
         begun = [batch for batch in self.batches.values() if batch.retry_at is not None]
         due = [it for it in begun if not it.held_by and (it.retry_at or 0) <= now]
         new = [batch for batch in self.batches.values() if batch.retry_at is None]
         is_small = not due and sum(len(it.requests) for it in new) < AMPLE_REQUESTS
-        if is_small and now < self._sent_at + gateway.send_interval_s:
+        if is_small and now < self._sent_at + interval_s:
             return None
         given_up = sum(it.transfers for it in self._given_up.values() if it.held_by is gateway)
         held = given_up + sum(batch.transfers for batch in begun if batch.held_by is gateway)
@@ -195,7 +205,8 @@ class Outbox:
                 since_time_us=batch.since.time_us,
                 signature=signature,
             )
-            if is_thin and sum(len(it.requests) for it in message.batches) >= AMPLE_REQUESTS:
+            if MESSAGE_BYTES_MAX - room >= FIRST_FLIGHT_BYTES:
+                self._is_cut_short = True
                 break
         return message if message.batches else None
 

@@ -5,12 +5,14 @@ on `Submit` in ledger.proto.
 """
 
 import math
+import random
 from collections import deque
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from .line import Line
 from .v1.ledger_pb2 import SubmitResponse
+from .warmth import FIRST_FLIGHT_BYTES, Warmth
 
 SAMPLES, SURVEY_PAUSE_S, PING_INTERVAL_S = 5, 0.1, 20.0
 # A replica that was too far to keep is measured again after this long, or up to twice as long.
@@ -23,7 +25,18 @@ TIMEOUT_MIN_S, TIMEOUT_MAX_S, HALF_LIFE_S = 0.17, 4.0, 2.0
 DEPARTURES_IN_A_ROW, DEPARTURE_INTERVAL_S = 3, 2.0
 # If it was this process that stalled, the keep-alives are in its socket and are read meanwhile.
 SECOND_LOOK_S = 0.02
-PROBATION_S = 1.0
+# A probation grows by the factor if a replica falls silent again so soon after its last.
+PROBATION_S, RELAPSE_FACTOR, RELAPSE_WITHIN_S, PROBATION_MAX_S = 1.0, 8, 10.0, 60.0
+# A replica may have come to say that it is slow, so it is pinged before its probation ends.
+EXAM_AHEAD_S = 0.25
+# A batch is late once it has taken this much more than the network explains.
+LATE_S = 0.1
+# A batch that has taken this long waits in a queue, to which a repeat would only add.
+QUEUED_S = 0.6
+# A padded ping and its pong may take this much longer.
+PADDING_S = 1.0
+# So wide a `reconnect_spread_ms` shows a crowd, whose spares may be this much worse than the best.
+CROWD_SPREAD_S, DETOUR_MAX_S = 3.2, 0.05
 REDIAL_MIN_S, REDIAL_MAX_S = 0.05, 2.0
 HANG_UP_MIN_S, HANG_UP_MAX_S = 5.0, 30.0
 
@@ -52,6 +65,8 @@ class Replica:
     """What the client knows of one replica."""
 
     id: int
+    # Random in 0..1. It is its place among the spares that a crowd scatters over.
+    draw: float = field(default_factory=random.SystemRandom().random)
     stream: Stream = Stream.CLOSED
     # None while it is usable, or is unused only for being far.
     trouble: str | None = CONNECTING
@@ -62,6 +77,8 @@ class Replica:
     # The silence that the size of their messages explains: see line.py.
     allowance_s: float = 0.0
     pinged_at: float | None = None
+    # Whether that ping is padded, or follows what may be lost, and so measures no round trip.
+    is_probing: bool = False
     measured_at: float = -math.inf
     round_trips: deque[float] = field(default_factory=lambda: deque(maxlen=SAMPLES))
     # What the newest `gateways` said of it.
@@ -69,8 +86,12 @@ class Replica:
     is_listed: bool = True
     # Its own last word on the latencies, by id. It sends that only when it has changed.
     told_latencies_s: dict[int, float] = field(default_factory=dict)
-    # Whether it last said that it is starved of CPU time.
+    # What it counts as costing, if it is one of the spares that a crowd scatters over.
+    scattered_cost_s: float | None = None
+    # Whether it last said that it is starved of CPU time, or behind.
     is_slow: bool = False
+    # It held a queue when the client last moved on. Unless it fails, it is left to answer that.
+    keeps_backlog: bool = False
     credit: int = 1
     send_interval_s: float = 0.0
     # Whether it can read a payment's details. None until its pong on this connection has said.
@@ -78,6 +99,9 @@ class Replica:
     # Others are preferred until then. Infinite from when it fails in use until it serves again.
     probation_until: float = -math.inf
     probation_since: float = -math.inf
+    # When it was last given up for silence alone, and the probation that this earned it.
+    lapsed_at: float = -math.inf
+    earned_s: float = 0.0
     redial_pause_s: float = 0.0
     hang_up_after_s: float = HANG_UP_MIN_S
     # The reads that wait for it although it may seem silent. Hanging up would end them.
@@ -86,8 +110,14 @@ class Replica:
     def round_trip(self) -> float:
         return min(self.round_trips, default=0.0)
 
-    def cost(self) -> float:
+    def true_cost(self) -> float:
         return self.round_trip() + self.latency_s
+
+    def cost(self) -> float:
+        return self.true_cost() if self.scattered_cost_s is None else self.scattered_cost_s
+
+    def is_sound(self, now: float) -> bool:
+        return self.is_usable() and not self.is_slow and self.probation_until <= now
 
     def is_usable(self) -> bool:
         return self.stream is Stream.OPEN and not self.trouble
@@ -97,12 +127,12 @@ class Replica:
 
     def sent(self, now: float, batches: int, allowance_s: float = 0.0) -> None:
         """A message left for it. One without batches is a ping."""
-        if not self.owes():
-            self.quiet_since = now
+        if not self.batches_owed:
+            self.quiet_since = min(self.quiet_since, now) if self.owes() else now
         self.allowance_s = max(self.allowance_s if self.batches_owed else 0.0, allowance_s)
         self.batches_owed += batches
         if not batches:
-            self.pinged_at = now
+            self.pinged_at, self.is_probing = now, False
 
     def close(self, now: float, trouble: str | None) -> None:
         self.stream, self.trouble, self.quiet_since = Stream.CLOSED, trouble, now
@@ -144,8 +174,10 @@ class Route:
         self.replicas = [Replica(id) for id in range(replicas)]
         self.gateway: Replica | None = None
         self._detector, self._spread = Detector(now), spread
-        self.line = Line()
-        self._reconnect_spread_s = 0.0
+        self.line, self._warmth = Line(), Warmth(now)
+        self._reconnect_spread_s, self._is_in_crowd = 0.0, False
+        # When the oldest batch that the gateway holds was sent.
+        self.oldest_sent_at = math.inf
         # The replica whose latencies it goes by.
         self._told_by: Replica | None = None
         # When it last had both a gateway and a spare.
@@ -176,6 +208,25 @@ class Route:
         replica.stream, replica.trouble = Stream.OPEN, replica.trouble or CONNECTING
         replica.sent(now, 0)
 
+    def sent(self, now: float, batches: int, size_bytes: int) -> tuple[Replica, int] | None:
+        """A message left for the gateway. Returns the spare and its padding, if a ping is due."""
+        gateway, line = self.gateway, self.line
+        assert gateway
+        was_idle = not gateway.owes()
+        gateway.sent(now, batches, line.allowance_s(size_bytes) if line.seems_thin() else 0.0)
+        if was_idle:
+            # In TCP's slow start it takes so many round trips, and no keep-alive is owed meanwhile.
+            doublings = max(size_bytes // FIRST_FLIGHT_BYTES, 1).bit_length() - 1
+            gateway.quiet_since += doublings * gateway.round_trip()
+        spare = next((it for it in self.usable()[1:] if it.is_sound(now)), None)
+        # Late answers may mean that the client's own line is full.
+        is_free = spare and not spare.owes() and now < self.oldest_sent_at + QUEUED_S
+        padding = self._warmth.sent(now, size_bytes, spare.round_trip() if spare and is_free else 0)
+        if not spare or not padding:
+            return None
+        spare.pinged_at, spare.is_probing, spare.quiet_since = now, True, now + PADDING_S
+        return spare, padding
+
     def heard(self, now: float, replica: Replica, response: SubmitResponse) -> None:
         # A silence that the other replicas noticed too was no false alarm.
         if replica.owes() and replica.is_listed:
@@ -190,16 +241,20 @@ class Route:
         replica.batches_owed -= len(response.replies)
         replica.credit, replica.send_interval_s = response.credit, response.send_interval_us / 1e6
         self._reconnect_spread_s = response.reconnect_spread_ms / 1e3
+        self._is_in_crowd |= self._reconnect_spread_s >= CROWD_SPREAD_S
         is_back = not replica.trouble and replica.probation_until == math.inf
         is_passed_over = any(reply.retry.elsewhere for reply in response.replies)
         if is_back or is_passed_over:
-            replica.probation_since, replica.probation_until = now, now + PROBATION_S
+            replica.probation_since = now
+            replica.probation_until = max(now + PROBATION_S, replica.lapsed_at + replica.earned_s)
         # Or the client would go round the nearest few, and never reach the rest.
         for other in self.replicas if is_passed_over else []:
             if now < other.probation_until < math.inf:
-                other.probation_until = now + PROBATION_S
+                other.probation_until = max(other.probation_until, now + PROBATION_S)
         if response.HasField("pong"):
             replica.takes_details = response.takes_details
+        if response.HasField("pong") and replica.is_probing:
+            replica.pinged_at, replica.is_probing = None, False
         if response.HasField("pong") and replica.pinged_at is not None:
             # A slow replica would otherwise come to seem far, and be given up for long.
             if not replica.is_slow or len(replica.round_trips) < SAMPLES:
@@ -215,16 +270,38 @@ class Route:
             self._told_by = replica
             for other in self.replicas:
                 other.latency_s = replica.told_latencies_s.get(other.id, other.latency_s)
+        if self._is_in_crowd:
+            self._scatter()
+
+    def _scatter(self) -> None:
+        """Puts the replicas that are nearly as good as the second best in a random order."""
+        costs = [it.true_cost() for it in self.replicas if it.round_trips]
+        best = min(costs, default=0.0) + BETTER_BY_S
+        second = min((it for it in costs if it > best), default=-math.inf)
+        for replica in self.replicas:
+            is_spare = best < replica.true_cost() < second + DETOUR_MAX_S
+            replica.scattered_cost_s = second + DETOUR_MAX_S * replica.draw if is_spare else None
 
     def poll(self, now: float) -> list[tuple[Replica, Action]]:
         """Brings the route up to date with the time, and says what to do."""
         for replica in self.replicas:
             if replica.owes() and replica.trouble != SILENT and self._is_silent(now, replica):
                 replica.trouble = SILENT
+        # One that is starved, or behind a thin link, is slow to say so, and yet is not silent.
+        if (gateway := self.gateway) and self.oldest_sent_at + gateway.true_cost() + LATE_S <= now:
+            gateway.trouble = gateway.trouble or (
+                SILENT if self._is_unlisted(now, gateway) else None
+            )
         self._choose(now)
         wanted = self._wanted(now)
         actions = ((one, self._tend(now, one, one.id in wanted)) for one in self.replicas)
         return [(replica, action) for replica, action in actions if action]
+
+    def _is_unlisted(self, now: float, replica: Replica) -> bool:
+        """Whether the other sound replicas all say that it does not serve, whatever it says."""
+        others = (it for it in self.replicas if it is not replica and it.is_sound(now))
+        lists = [it.told_latencies_s for it in others if it.told_latencies_s]
+        return bool(lists) and all(replica.id not in it for it in lists)
 
     def _is_silent(self, now: float, replica: Replica) -> bool:
         since = replica.quiet_since + replica.round_trip()
@@ -239,6 +316,9 @@ class Route:
         if replica.batches_owed:
             self._detector.on_departure(now)
             self.line.on_departure()
+            is_relapse = now < replica.lapsed_at + replica.earned_s + RELAPSE_WITHIN_S
+            earned_s = RELAPSE_FACTOR * replica.earned_s if is_relapse else PROBATION_S
+            replica.lapsed_at, replica.earned_s = now, min(earned_s, PROBATION_MAX_S)
         return True
 
     def _choose(self, now: float) -> None:
@@ -246,12 +326,16 @@ class Route:
 
         def rank(replica: Replica) -> tuple[bool, float, bool, float]:
             probation = replica.probation_since if now < replica.probation_until else -math.inf
-            is_down = not replica.is_listed and replica is not self.gateway
+            is_down = replica is not self.gateway and (
+                not replica.is_listed or self._is_unlisted(now, replica)
+            )
             return is_down, probation, replica.is_slow, self._cost(replica)
 
         if self.gateway and not self.gateway.is_usable():
             self.gateway.probation_until = math.inf
-        self.gateway = min(self.usable(), key=rank, default=None)
+        left, self.gateway = self.gateway, min(self.usable(), key=rank, default=None)
+        if left and left is not self.gateway:
+            left.keeps_backlog, self.oldest_sent_at = self.oldest_sent_at + QUEUED_S < now, math.inf
 
     def _cost(self, replica: Replica) -> float:
         """The gateway stays ahead of those that are only slightly better."""
@@ -297,10 +381,11 @@ class Route:
                 replica.hang_up_after_s = min(2 * replica.hang_up_after_s, HANG_UP_MAX_S)
                 replica.close(now, "timed out")
                 return Action.HANG_UP
-        is_outrun = replica.is_slow and self.gateway and not self.gateway.is_slow
+        is_shed = replica.is_slow and not replica.keeps_backlog
+        is_outrun = is_shed and self.gateway and not self.gateway.is_slow
         if replica.batches_owed and (replica.trouble or is_outrun) and self.gateway:
             # The silence runs on, so that the pong shows how long it lasted.
-            replica.batches_owed, replica.pinged_at = 0, now
+            replica.batches_owed, replica.pinged_at, replica.is_probing = 0, now, False
             return Action.REOPEN
         is_measured = len(replica.round_trips) == SAMPLES
         if replica.stream is not Stream.OPEN or replica.pinged_at is not None:
@@ -310,7 +395,16 @@ class Route:
             return Action.HANG_UP
         # One that does not serve will say when it does, unless its machine goes down meanwhile.
         interval_s = REDIAL_MAX_S if replica.trouble or replica.is_slow else PING_INTERVAL_S
-        if replica.measured_at + (interval_s if is_measured else SURVEY_PAUSE_S) <= now:
+        is_due = (
+            replica.measured_at + (interval_s if is_measured else SURVEY_PAUSE_S) <= now
+            or replica.measured_at < replica.probation_until - EXAM_AHEAD_S <= now
+            # A client that only waits for its feed would not find out otherwise.
+            or (replica is self.gateway and not replica.is_listed and not replica.owes())
+        )
+        # TCP repairs a lost packet at once if another follows it, and otherwise after 200 ms.
+        has_missed = replica.batches_owed and quiet_s >= replica.round_trip() + MISSED_KEEP_ALIVE_S
+        if is_due or (has_missed and not self._is_in_crowd):
             replica.sent(now, 0)
+            replica.is_probing = not is_due
             return Action.PING
         return None

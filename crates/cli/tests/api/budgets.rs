@@ -44,7 +44,7 @@ async fn send_long_links(member: &Caller) {
         columns: None,
     }];
     let (sender, mut responses) = member.submit().await.unwrap();
-    sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
+    sender.send(pb::SubmitRequest { batches, ..Default::default() }).await.unwrap();
     while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
 }
 
@@ -224,7 +224,10 @@ async fn past_its_memory_limit_a_replica_sheds_the_heaviest_member_and_keeps_a_l
     }
     let oldest = unread.swap_remove(0).swap_remove(0).unwrap().into_body();
     assert!(http_body_util::BodyExt::collect(oldest).await.is_err());
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)], ping: 0 }).await.unwrap();
+    sender
+        .send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)], ..Default::default() })
+        .await
+        .unwrap();
     while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
 }
 

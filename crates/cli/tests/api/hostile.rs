@@ -90,7 +90,7 @@ async fn an_oversized_message_ends_only_its_own_call() {
     let too_long = pb::Batch { requests: plenty(REQUEST_BYTES_MAX / 8), ..Default::default() };
     for batches in [vec![too_long], vec![pb::Batch::default(); STREAM_BATCHES_MAX + 1]] {
         let (sender, responses) = member.submit().await.unwrap();
-        sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
+        sender.send(pb::SubmitRequest { batches, ..Default::default() }).await.unwrap();
         assert_eq!(code(&until_failure(responses).await.1), ProblemCode::Invalid);
     }
     for (count, expected) in [(1025, Code::InvalidArgument), (50_000, Code::OutOfRange)] {
@@ -114,7 +114,8 @@ async fn a_client_that_never_reads_stops_being_read() {
     const MESSAGES_MAX: usize = 2000;
     let cluster = launch(1).await;
     let (sender, _unread) = Caller::new(&cluster, 0, 1).submit().await.unwrap();
-    let message = pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1); 2000], ping: 0 };
+    let message =
+        pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1); 2000], ..Default::default() };
     let mut sent = 0;
     while let Ok(taken) = timeout(Duration::from_secs(2), sender.send(message.clone())).await {
         taken.expect("the stream stays open");
@@ -174,7 +175,10 @@ async fn strangers_who_stall_their_calls_push_out_only_each_other() {
     let oldest = timeout(TIMEOUT, floods.remove(0).join_all()).await;
     assert!(oldest.expect("the oldest stranger is hung up on").iter().all(Option::is_none));
 
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)], ping: 0 }).await.unwrap();
+    sender
+        .send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)], ..Default::default() })
+        .await
+        .unwrap();
     while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
     Caller::new(&cluster, 0, 1).with_authorization(None).get("/v1/ping").await.ok();
     assert_eq!(Caller::new(&cluster, 0, 2).balance(20).await, 1001);
@@ -206,7 +210,10 @@ async fn a_member_that_hoards_connections_pushes_out_only_its_own() {
     }
     while let Ok(Some(_)) = next(&mut oldest).await {}
 
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)], ping: 0 }).await.unwrap();
+    sender
+        .send(pb::SubmitRequest { batches: vec![batch(1, 20, 10, 1)], ..Default::default() })
+        .await
+        .unwrap();
     while next(&mut responses).await.unwrap().unwrap().replies.is_empty() {}
     assert_eq!(hoard[1023].balance(10).await, 1001);
 }

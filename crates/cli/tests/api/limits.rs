@@ -102,7 +102,10 @@ async fn a_suspended_member_is_told_so_and_writes_nothing_even_after_a_restart()
     let bank = Caller::new(&cluster, 0, 1);
     operator.0 = Caller::new(&cluster, 0, 0);
     let (sender, mut responses) = bank.submit().await.unwrap();
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 10)], ping: 0 }).await.unwrap();
+    sender
+        .send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 10)], ..Default::default() })
+        .await
+        .unwrap();
     let reply = loop {
         if let Some(reply) = next(&mut responses).await.unwrap().unwrap().replies.pop() {
             break reply;

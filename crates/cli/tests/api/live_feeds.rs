@@ -60,7 +60,10 @@ async fn offer(payer: &Caller, to: u64, first: u64, count: u64) {
         }
     };
     timeout(TIMEOUT, credited).await.expect("the credit covers the message");
-    sender.send(pb::SubmitRequest { batches: batches.collect(), ping: 0 }).await.unwrap();
+    sender
+        .send(pb::SubmitRequest { batches: batches.collect(), ..Default::default() })
+        .await
+        .unwrap();
     drop(sender);
     let mut settled = 0;
     while let Some(response) = next(&mut responses).await.unwrap() {

@@ -21,9 +21,9 @@ async fn each_batch_gets_one_reply_and_a_bad_one_spoils_no_other() {
     let (sender, mut responses) = member.submit().await.unwrap();
     let empty = pb::Batch { requests: Vec::new(), ..batch(2, 10, 20, 1) };
     let batches = vec![batch(1, 10, 20, 1), empty, batch(3, 10, 20, 5000)];
-    sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
+    sender.send(pb::SubmitRequest { batches, ..Default::default() }).await.unwrap();
     for ping in [7, 0] {
-        sender.send(pb::SubmitRequest { batches: Vec::new(), ping }).await.unwrap();
+        sender.send(pb::SubmitRequest { ping, ..Default::default() }).await.unwrap();
     }
     drop(sender);
 
@@ -68,7 +68,7 @@ async fn streams_that_each_keep_to_their_credit_wait_and_are_not_refused() {
                     since_time_us: None,
                     columns: None,
                 }];
-                sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
+                sender.send(pb::SubmitRequest { batches, ..Default::default() }).await.unwrap();
             }
         };
         let receive = async {
@@ -98,7 +98,10 @@ async fn a_replica_without_a_majority_says_so_keeps_talking_and_answers_later() 
     let mut health = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
     while next(&mut health).await.unwrap().unwrap().status() != ServingStatus::NotServing {}
 
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)], ping: 0 }).await.unwrap();
+    sender
+        .send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)], ..Default::default() })
+        .await
+        .unwrap();
     for _ in 0..5 {
         let keep_alive = next(&mut responses).await.unwrap().unwrap();
         let pb::SubmitResponse { credit, reconnect_spread_ms, .. } = keep_alive;

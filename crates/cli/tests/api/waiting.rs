@@ -49,7 +49,7 @@ impl Bulk {
             while unanswered < credit {
                 let id = again.pop_front().or_else(|| fresh.next()).unwrap();
                 let batches = vec![bulk_batch(client, id, reference)];
-                _ = queue.send(pb::SubmitRequest { batches, ping: 0 });
+                _ = queue.send(pb::SubmitRequest { batches, ..Default::default() });
                 unanswered += BATCH;
                 sent_at.insert(id, Instant::now());
             }

@@ -503,13 +503,13 @@ async fn a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks(
     };
     let kept = far.submit(2, Seq(1), one_cent()).await?.place.height;
     received(&cluster, survivor).await?;
-    sender.send(pb::SubmitRequest { batches: vec![batch(1, kept)], ping: 0 }).await?;
+    sender.send(pb::SubmitRequest { batches: vec![batch(1, kept)], ..Default::default() }).await?;
     while responses.message().await?.expect("it goes on").replies.is_empty() {}
 
     cluster.network().partition(&[survivor]);
     let binding = far.submit(2, Seq(2), one_cent()).await?.place.height;
     let batches = vec![batch(2, binding), batch(3, kept)];
-    sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
+    sender.send(pb::SubmitRequest { batches, ..Default::default() }).await?;
     sleep(Duration::from_millis(500)).await;
     cluster.kill(survivor);
     recover_without(&cluster, &lost).await?;

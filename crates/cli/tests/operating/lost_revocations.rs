@@ -143,7 +143,7 @@ async fn a_closed_replica_ends_a_members_stream() -> Result<()> {
         since_time_us: None,
         columns: None,
     }];
-    _ = sender.send(pb::SubmitRequest { batches, ping: 0 }).await;
+    _ = sender.send(pb::SubmitRequest { batches, ..Default::default() }).await;
     // A replica that holds a batch sends twenty of these a second.
     for _ in 0..400 {
         if let Err(end) = responses.message().await {
@@ -334,7 +334,7 @@ async fn a_restore_changes_the_name_of_the_timeline() -> Result<()> {
                 since_time_us: None,
                 columns: None,
             }];
-            sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
+            sender.send(pb::SubmitRequest { batches, ..Default::default() }).await?;
             while responses.message().await?.expect("it goes on").replies.is_empty() {}
         }
         let paid = client(&new)?.balance(PAYEE, Freshness::Linearizable).await?.balance.0;

@@ -96,7 +96,12 @@ async fn a_message_with_too_many_batches_is_refused_before_they_take_memory() ->
     let before_kib = status_kib(&cluster, id, "VmHWM:")?;
     // It takes four bytes on the wire.
     let batch = pb::Batch { columns: Some(Box::default()), ..Default::default() };
-    sender.send(pb::SubmitRequest { batches: vec![batch; REQUEST_BYTES_MAX / 4], ping: 0 }).await?;
+    sender
+        .send(pb::SubmitRequest {
+            batches: vec![batch; REQUEST_BYTES_MAX / 4],
+            ..Default::default()
+        })
+        .await?;
     let refusal = loop {
         match responses.message().await {
             Ok(response) => _ = response.context("the stream has ended well")?,

@@ -17,7 +17,7 @@ use kestrel_api::ORDINARY_INTERVAL_MAX;
 /// How many requests may come too closely together before that is taken for more than chance.
 const CHANCE_REQUESTS: u32 = 8;
 /// An answer that takes longer than this has waited in a queue, on any network.
-const LATE_AFTER: Duration = Duration::from_millis(400);
+pub(super) const LATE_AFTER: Duration = Duration::from_millis(400);
 /// Messages are then apart by half of that wait, up to this.
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// A message of this many requests would gain little from more.
@@ -73,6 +73,11 @@ impl Linger {
     pub(crate) fn fills_until(&self, first: Instant, owes: bool) -> Instant {
         let is_held = self.is_long() || owes || first < self.replied_at;
         if is_held { first + self.send_interval } else { first }
+    }
+
+    /// Nothing leaves before `until`.
+    pub(crate) fn hold(&mut self, until: Instant) {
+        self.until = self.until.max(until);
     }
 
     pub(crate) fn sent(&mut self, now: Instant, requests: usize) {

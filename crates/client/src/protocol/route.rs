@@ -2,7 +2,8 @@
 //!
 //! The client first measures its round trip to each replica that [could be](scout) among its best. After that
 //! it keeps a warm spare and the usable replica through which a transfer takes least time, and keeps
-//! trying any that would be better. That is the nearest one, unless replicas are down.
+//! trying any that would be better. That is the nearest one, unless replicas are down. The clients of a
+//! crowd [`scatter`] over several spares.
 //!
 //! A read that those two cannot answer, as when both lack history, has it keep one more at a time.
 //! Transfers stay where they are meanwhile.
@@ -13,11 +14,12 @@
 mod detector;
 mod line;
 mod replica;
+mod scatter;
 mod scout;
 
 use std::time::{Duration, Instant};
 
-use kestrel_api::pb;
+use kestrel_api::{KEEP_ALIVE, pb};
 use kestrel_types::{REPLICA_IDS, REPLICAS_MAX, ReplicaId};
 
 pub(crate) use self::replica::Action;
@@ -31,6 +33,9 @@ use crate::error::Trouble;
 /// The client moves to a replica that is this much better. The leader is placed on the assumption
 /// that members use the best one, so a wide margin would cost them more than its own width.
 const BETTER_BY: Duration = Duration::from_micros(1500);
+/// A gateway says that it is slow before a batch has waited this long, unless the cluster is overloaded. Repeats would
+/// then wait in the same queue, and lengthen it.
+const QUEUED_AFTER: Duration = Duration::from_millis(600);
 /// The best replica and a spare.
 pub(crate) const KEPT: usize = 2;
 /// More are kept for this long after a read last needed them. It outlasts one attempt of a read.
@@ -51,12 +56,16 @@ pub(crate) struct Route {
     /// The current replica, if another has given the latencies since it last spoke. An idle spare seldom corrects its
     /// word, so the next response of the current one restores its own.
     overruled: Option<ReplicaId>,
+    /// When the oldest batch that the current replica holds was sent.
+    pub(super) oldest_sent_at: Option<Instant>,
     /// Whose latencies it goes by.
     informant: Option<ReplicaId>,
     detector: Detector,
     spread: f64,
     /// Over how long the clients of a replica spread their dials.
     replace_within: Duration,
+    /// Whether any replica has ever had so many connections that spares are [scattered](scatter).
+    is_scattered: bool,
     /// Since when it has had fewer sound replicas than it keeps.
     short_since: Option<Instant>,
     /// The farthest replica that it kept before that.
@@ -82,10 +91,12 @@ impl Route {
             replicas,
             current: None,
             overruled: None,
+            oldest_sent_at: None,
             informant: None,
             detector: Detector::new(now),
             spread,
             replace_within: Duration::ZERO,
+            is_scattered: false,
             short_since: None,
             last_spare: None,
             needed_until: [None; _],
@@ -126,6 +137,12 @@ impl Route {
     /// Where to send.
     pub(crate) fn current(&self) -> Option<ReplicaId> {
         self.current
+    }
+
+    /// Where it would send if the current replica failed, unless that one is in doubt too.
+    pub(crate) fn spare(&self) -> Option<ReplicaId> {
+        let others = self.all().filter(|(id, it)| Some(*id) != self.current && it.is_sound());
+        others.filter(|(_, it)| !it.is_reported_down).min_by_key(|(_, it)| it.rank()).map(|it| it.0)
     }
 
     /// The replicas that may be asked, the current one first.
@@ -172,6 +189,7 @@ impl Route {
             self.detector.line.on_reply(now);
         }
         self.replace_within = Duration::from_millis(response.reconnect_spread_ms.into());
+        self.is_scattered |= self.replace_within >= scatter::CROWD_REPLACED_WITHIN;
         if !response.gateways.is_empty() {
             replica.gateways.clone_from(&response.gateways);
             let told = response.gateways.iter().filter(|it| (it.replica as usize) < REPLICA_IDS);
@@ -186,9 +204,11 @@ impl Route {
             self.take_latencies(id);
         } else if self.overruled.take_if(|it| *it == id).is_some() && self.current == Some(id) {
             self.take_latencies(id);
+            self.scatter();
         }
         if response.pong.is_some() || !response.gateways.is_empty() {
             self.estimate_round_trips();
+            self.scatter();
         }
     }
 
@@ -227,7 +247,16 @@ impl Route {
             .flatten()
             .filter_map(|one| one.observe(now, &mut self.detector))
             .min();
-        self.choose();
+        wake = wake.into_iter().chain(self.heed_witnesses(now)).min();
+        self.choose(now);
+        // A client that only waits for its feed would not find out otherwise.
+        if let Some(id) = self.current
+            && self.replica(id).is_reported_down
+            && self.replica(id).doubt(now)
+        {
+            actions.push((id, Action::Ping));
+            wake = Some(now);
+        }
         let sound = self.all().filter(|(_, replica)| replica.is_sound());
         self.short_since = (sound.count() < KEPT).then(|| self.short_since.unwrap_or(now));
         let stranded_at = self.stranded_at(now);
@@ -288,6 +317,28 @@ impl Route {
         wake
     }
 
+    /// Whether the other sound replicas all say that replica `id` does not serve, whatever it says itself.
+    fn is_unlisted(&self, id: ReplicaId) -> bool {
+        let others = self.all().filter(|(other, it)| *other != id && it.is_sound());
+        let mut lists = others.map(|(_, it)| &it.gateways).filter(|it| !it.is_empty()).peekable();
+        lists.peek().is_some() && lists.flatten().all(|it| it.replica != u32::from(id.0))
+    }
+
+    /// Gives up a gateway that is unlisted once a batch is late there. One that is starved, or behind a thin link, is
+    /// slow to say so itself, while its keep-alives still trickle in. Returns when to look again.
+    fn heed_witnesses(&mut self, now: Instant) -> Option<Instant> {
+        let (id, sent_at) = self.current.zip(self.oldest_sent_at)?;
+        if !self.is_unlisted(id) {
+            return None;
+        }
+        let gateway = self.replica(id);
+        let late_at = sent_at + gateway.true_cost() + gateway.keep_alive + KEEP_ALIVE;
+        if late_at <= now {
+            gateway.trouble.get_or_insert(Trouble::Silent);
+        }
+        (now < late_at).then_some(late_at)
+    }
+
     /// From when the client has no usable replica, or only one that has not been heard since the
     /// other failed and has missed a keep-alive. It then dials them all: neighbours fail together.
     /// But a replica that takes in a crowd is often late, and would be the later for all those handshakes.
@@ -334,9 +385,10 @@ impl Route {
     }
 
     /// Moves to the best replica if the current one is unusable or clearly worse.
-    fn choose(&mut self) {
+    fn choose(&mut self, now: Instant) {
         let usable = self.all().filter(|(_, replica)| replica.is_usable());
-        let best = usable.map(|(id, replica)| (replica.is_reported_down, replica.rank(), id)).min();
+        let is_down = |id, replica: &Replica| replica.is_reported_down || self.is_unlisted(id);
+        let best = usable.map(|(id, replica)| (is_down(id, replica), replica.rank(), id)).min();
         if let Some(id) = self.current {
             let replica = self.replica(id);
             let keep_alive = replica.keep_alive;
@@ -350,6 +402,8 @@ impl Route {
             }
         }
         let left = std::mem::replace(&mut self.current, best.map(|(.., id)| id));
+        let has_queue = self.oldest_sent_at.is_some_and(|at| at + QUEUED_AFTER < now);
+        left.into_iter().for_each(|id| self.replica(id).keeps_backlog = has_queue);
         // A third replica may be hung up on before it corrects its word.
         if left.is_some() && ![left, self.current].contains(&self.informant) {
             self.overruled = self.current;

@@ -97,8 +97,10 @@ mod tests {
             approval: approval.clone(),
             ..Default::default()
         };
-        let message =
-            pb::SubmitRequest { batches: requests.chunks(1000).map(batch).collect(), ping: 0 };
+        let message = pb::SubmitRequest {
+            batches: requests.chunks(1000).map(batch).collect(),
+            ..Default::default()
+        };
         let call = pb::SubmitBatchRequest { requests, approval, ..Default::default() };
         [check_message(&message.encode_to_vec()), check_batch(&call.encode_to_vec())]
             .map(|it| it.is_ok())

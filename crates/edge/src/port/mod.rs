@@ -103,6 +103,7 @@ impl ClientPort {
     /// Serves for ever. Must be called on the runtime for handshakes.
     pub async fn serve(self, listener: Listener) {
         kestrel_net::tcp::limit_unsent(&listener.socket);
+        kestrel_net::tcp::retransmit_evenly(&listener.socket);
         let api = Arc::new(Api::new(
             self.routes.clone(),
             self.runtimes.reading.clone(),
@@ -155,9 +156,9 @@ impl ClientPort {
         stream: MeasuredStream,
         connection: Arc<Connection>,
     ) -> Result<(), &'static str> {
-        let (port, own) = (self.clone(), connection.clone());
+        let (port, own, socket) = (self.clone(), connection.clone(), stream.clone());
         let mut conversation = Box::pin(async move {
-            own.meter.run(Work::Settling, port.converse(&api, stream, &own)).await
+            own.meter.run(Work::Settling, port.converse(&api, socket, &own)).await
         });
         tokio::select! {
             biased;
@@ -165,6 +166,7 @@ impl ClientPort {
             () = connection.identified.notified() => connection.read_quota.has_moved.store(true, Relaxed),
             () = sleep(STRANGER_LIFE_MAX) => return Err("no_key_in_time"),
         }
+        stream.widen();
         tokio::select! {
             biased;
             reason = connection.until_uncertified() => Err(reason),

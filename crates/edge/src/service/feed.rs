@@ -40,6 +40,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// About how long a page of the history holds a thread. Lookups, which take far less, go before a crowd's pages.
 const PAGE_TIME: Duration = Duration::from_millis(5);
 
+/// A stream's first page has at most this many transfers, and each next one twice as many. A reader that has just
+/// moved here is in TCP's slow start, and can use nothing of a page before all of it has arrived.
+const FIRST_PAGE_TRANSFERS: usize = 8;
+
 /// A page, where the next starts, and the last block that it might have read.
 type Read = Result<(pb::FeedPage, Place, Height), Problem>;
 
@@ -67,6 +71,8 @@ pub(crate) struct Feed {
     reading: JoinSet<Read>,
     /// Whether it is a stream. A single page must bring its reader on, and so waits for its read.
     is_stream: bool,
+    /// The most transfers in its next page, unless it is live.
+    page_transfers: usize,
     live: Option<Live>,
     only_events: bool,
     only_client: Option<u64>,
@@ -103,7 +109,8 @@ impl Service {
         if request.to_height.is_some() {
             return Err(Invalid("a stream has no end: give `to_height` only to `ReadFeed`").into());
         }
-        Ok(Feed { is_stream: true, ..self.open_feed(key, request).await? })
+        let feed = self.open_feed(key, request).await?;
+        Ok(Feed { is_stream: true, page_transfers: FIRST_PAGE_TRANSFERS, ..feed })
     }
 
     async fn open_feed(
@@ -139,6 +146,7 @@ impl Service {
             is_behind: false,
             reading: JoinSet::new(),
             is_stream: false,
+            page_transfers: PAGE_TRANSFERS_MAX,
             live: None,
             takes_columns: request.takes_event_columns(),
             takes_directory_commands: request.takes_directory_commands(),
@@ -282,7 +290,8 @@ impl Feed {
     fn begin_read(&mut self, through: Height) -> Option<Read> {
         let Self { member, next: from, only_events, .. } = *self;
         let (reader, convert) = (self.key.identity.member, self.converter(through));
-        let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
+        let query = FeedQuery { member, from, limit: self.page_transfers, only_events };
+        self.page_transfers = (2 * self.page_transfers).min(PAGE_TRANSFERS_MAX);
         let convert = move |page| {
             let (page, next) = convert(page);
             (page, next, through)

@@ -75,6 +75,12 @@ impl MeasuredStream {
         Ok(())
     }
 
+    /// Lets a member send a backlog at once. What that holds is measured like the rest.
+    pub fn widen(&self) {
+        // A system that refuses this still has a connection.
+        _ = tcp::widen(&*self.0.lock());
+    }
+
     /// Waits until the caller has acknowledged all that was written, but no longer than `time_limit`.
     pub async fn drain(&self, time_limit: Duration) {
         let drained = async {

@@ -35,10 +35,11 @@ impl Replica {
         };
         // A starved gateway is late in telling its members, so their spares do, unless those lag too.
         let is_starved = |id| peers.keeps_stalling(id) && self.health.lag() <= PROMPT_LAG_MAX;
+        // If a majority seems silent, it is more likely this replica that is cut off.
+        let silent = peers.others().filter(|it| peers.is_suspected(*it, now)).count();
+        let is_silent = |id| silent < peers.voters().quorum() && peers.is_seen_silent(id, now);
         let serves = |gateway| match peers.live_heartbeat(gateway, now) {
-            Some(heartbeat) => {
-                heartbeat.is_serving && !peers.is_seen_silent(gateway, now) && !is_starved(gateway)
-            }
+            Some(heartbeat) => heartbeat.is_serving && !is_silent(gateway) && !is_starved(gateway),
             None => gateway == id && serving,
         };
         let floor = |gateway| self.floors.get(gateway).copied().filter(|_| serves(gateway));

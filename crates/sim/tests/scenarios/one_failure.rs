@@ -79,6 +79,24 @@ fn no_payment_waits_600_ms_for_a_log_or_a_history_that_hangs() {
     bear(&EXTREMES, 2000 * MS, false, |cluster, site| cluster.hold_up_archive(site, LONG));
 }
 
+/// It keeps up with a half or with nine tenths of the load, and so never counts as hung.
+#[test]
+fn nobody_waits_600_ms_for_an_executor_that_falls_ever_further_behind() {
+    bear(&[1, 6], 4000 * MS, false, |cluster, site| cluster.sites[site].request_time = MS / 60);
+    bear(&[1, 6], 4000 * MS, false, |cluster, site| cluster.sites[site].request_time = MS / 108);
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_does_not_report_a_majority_of_its_peers_as_down() {
+    let mut cluster = at_the_daily_peak();
+    cluster.sites[5].cut_off = true;
+    cluster.run(100 * MS, |it| it.offer(DAILY_RATE));
+    while cluster.status(5).serving {
+        assert!(cluster.status(5).gateways.iter().flatten().count() >= 4);
+        cluster.run(MS, |it| it.offer(DAILY_RATE));
+    }
+}
+
 /// The last site.
 const LAGGARD: usize = 6;
 

@@ -3,7 +3,7 @@
 //!
 //! A replica is unusable when its connection breaks, when it says so itself, or when it owes an
 //! answer and falls silent. One that let the client down is on probation for a moment after it
-//! returns, so that a replica that flaps does not take the client along. One that says that it is slow
+//! returns, so that a replica that flaps does not take the client along, and for far longer if it keeps falling silent. One that says that it is slow
 //! stays usable, but is the last choice.
 
 use std::{
@@ -16,7 +16,7 @@ use kestrel_api::KEEP_ALIVE;
 use kestrel_api::pb;
 
 use super::detector::Detector;
-use crate::error::Trouble;
+use crate::{error::Trouble, protocol::outbox::FIRST_FLIGHT_BYTES};
 
 /// A silent replica gets this much more, from when the client noticed. If it was the client's own
 /// process that stalled, the keep-alives are in its socket and are read meanwhile.
@@ -27,6 +27,12 @@ const HANG_UP_MIN: Duration = Duration::from_secs(5);
 /// up on time and starting again would keep the crowd as large for ever.
 const HANG_UP_MAX: Duration = Duration::from_secs(30);
 const PROBATION: Duration = Duration::from_secs(1);
+/// It grows by this factor, up to the most, if a replica falls silent again so soon after its last.
+const RELAPSE_FACTOR: u32 = 8;
+const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
+const PROBATION_MAX: Duration = Duration::from_secs(60);
+/// A replica may have come to say that it is slow, so it is pinged this long before its probation ends.
+const EXAM_AHEAD: Duration = Duration::from_millis(250);
 /// A stranded client's pause after a failed dial doubles from this. Any other takes the longest.
 const REDIAL_MIN: Duration = Duration::from_millis(50);
 const REDIAL_MAX: Duration = Duration::from_secs(2);
@@ -37,6 +43,8 @@ const KEEP_ALIVE_MAX: Duration = Duration::from_secs(1);
 const SAMPLES: usize = 5;
 /// The pause after a survey's first ping. It doubles after each.
 const SURVEY_PAUSE: Duration = Duration::from_millis(100);
+/// A padded ping and its pong may take this much longer, as through a window that a loss has shrunk.
+const PADDING_TIME: Duration = Duration::from_secs(1);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// A replica that was too far to keep is measured again after this long, or up to twice as long.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
@@ -92,6 +100,8 @@ pub(crate) struct Replica {
     /// When its last ping was answered.
     measured_at: Instant,
     pinged_at: Option<Instant>,
+    /// Whether that ping is padded, or follows a message that may be lost, and so measures no round trip.
+    is_probing: bool,
     /// The batches that it owes an answer to.
     owed: usize,
     /// The silence that the size of their messages [explains](super::line).
@@ -101,14 +111,18 @@ pub(crate) struct Replica {
     quiet_since: Instant,
     /// What the network adds to a transfer that enters there, by the replicas' last word.
     pub(super) latency: Duration,
+    /// What it counts as costing, if it is one of those that a crowd [scatters](super::scatter) over.
+    pub(super) scattered_cost: Option<Duration>,
     /// Its own last word on the replicas that serve. It sends that only when it has changed.
     pub(super) gateways: Vec<pb::Gateway>,
     /// Its round trips to the others, by id. They outlast a word that lists fewer.
     pub(super) round_trips_us: BTreeMap<u32, u32>,
     /// Whether they say that it does not serve.
     pub(super) is_reported_down: bool,
-    /// Whether it last said that it is starved of CPU time.
+    /// Whether it last said that it is starved of CPU time, or behind.
     pub(crate) is_slow: bool,
+    /// It held a queue when the client last moved on. Unless it fails, it is left to answer that.
+    pub(super) keeps_backlog: bool,
     /// How many transfers it last said may be unanswered there.
     pub(crate) credit: usize,
     /// Whether it can read details, once a pong on this connection has told.
@@ -121,6 +135,8 @@ pub(crate) struct Replica {
     hang_up_after: Duration,
     /// It failed while it was in use, and is put on probation when it returns.
     pub(super) let_down: bool,
+    /// When the client last gave it up for silence alone, and the probation that this earned it.
+    last_lapse: Option<(Instant, Duration)>,
     probation_until: Option<Instant>,
     /// When its last probation began.
     probation_since: Instant,
@@ -139,15 +155,18 @@ impl Replica {
             surveyed: 0,
             measured_at: now,
             pinged_at: None,
+            is_probing: false,
             owed: 0,
             allowance: Duration::ZERO,
             heard_at: now,
             quiet_since: now,
             latency: Duration::ZERO,
+            scattered_cost: None,
             gateways: Vec::new(),
             round_trips_us: BTreeMap::new(),
             is_reported_down: false,
             is_slow: false,
+            keeps_backlog: false,
             credit: 1,
             takes_details: None,
             keep_alive: KEEP_ALIVE,
@@ -156,6 +175,7 @@ impl Replica {
             redial_pause: Duration::ZERO,
             hang_up_after: HANG_UP_MIN,
             let_down: false,
+            last_lapse: None,
             probation_until: None,
             probation_since: now,
         }
@@ -215,18 +235,23 @@ impl Replica {
         }
     }
 
-    fn owes(&self) -> bool {
+    pub(crate) fn owes(&self) -> bool {
         self.owed > 0 || self.pinged_at.is_some()
     }
 
     /// Zero until it is measured or bounded: for all that the client knows, it is the nearest.
-    pub(super) fn round_trip(&self) -> Duration {
+    pub(crate) fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
     /// How long a transfer takes through it. A near one wins a tie, since reads go there too.
-    pub(super) fn cost(&self) -> Duration {
+    pub(super) fn true_cost(&self) -> Duration {
         self.round_trip() + self.round_trip() / 32 + self.latency
+    }
+
+    /// What it is chosen by.
+    pub(super) fn cost(&self) -> Duration {
+        self.scattered_cost.unwrap_or_else(|| self.true_cost())
     }
 
     /// Lower is better.
@@ -239,6 +264,12 @@ impl Replica {
         self.owes().then(|| self.quiet_since + self.round_trip() + self.keep_alive + KEEP_ALIVE / 2)
     }
 
+    /// When to send a tail loss probe. TCP repairs a lost packet at once if another follows it, and otherwise after
+    /// 200 ms. A ping and its pong follow in both directions. A crowded gateway's keep-alives are too rare to gain by it.
+    fn probe_at(&self) -> Option<Instant> {
+        self.misses_at().filter(|_| !self.is_crowded())
+    }
+
     fn ping_at(&self) -> Instant {
         let pause = match self.surveyed {
             0 => Duration::ZERO,
@@ -248,7 +279,11 @@ impl Replica {
             _ if self.is_slow => REDIAL_MAX,
             _ => PING_INTERVAL,
         };
-        self.measured_at + pause
+        let exam_at = self.probation_until.map(|until| until - EXAM_AHEAD);
+        exam_at
+            .filter(|at| self.measured_at < *at)
+            .into_iter()
+            .fold(self.measured_at + pause, Ord::min)
     }
 
     /// The stream is open and authenticated. It is usable once it answers the ping that follows.
@@ -270,18 +305,29 @@ impl Replica {
     /// Notes that its stream is to be reopened, if it owes batches and is unusable, or slow beside a
     /// gateway that `is_fast`. Its silence runs on, so that the pong shows how long that lasted.
     pub(super) fn abandon_if_unfit(&mut self, now: Instant, is_fast: bool) -> bool {
-        let is_due = self.owed > 0 && (!self.is_usable() || self.is_slow && is_fast);
+        let is_outrun = self.is_slow && is_fast && !self.keeps_backlog;
+        let is_due = self.owed > 0 && (!self.is_usable() || is_outrun);
         if is_due {
-            (self.owed, self.pinged_at) = (0, Some(now));
+            (self.owed, self.pinged_at, self.is_probing) = (0, Some(now), false);
         }
         is_due
     }
 
+    pub(crate) fn sent_padding(&mut self, now: Instant) {
+        (self.pinged_at, self.is_probing, self.quiet_since) = (Some(now), true, now + PADDING_TIME);
+    }
+
     pub(crate) fn sent(&mut self, now: Instant) {
-        if !self.owes() {
-            self.quiet_since = now;
+        if self.owed == 0 {
+            self.quiet_since = if self.owes() { self.quiet_since.min(now) } else { now };
         }
         (self.allowance, self.owed) = (self.allowance(), self.owed + 1);
+    }
+
+    /// A message of this size has left on a connection that was idle. TCP's window doubles in each round trip, and the
+    /// replica owes no keep-alive until it has all.
+    pub(crate) fn allow_for_slow_start(&mut self, bytes: usize) {
+        self.quiet_since += self.round_trip * (bytes / FIRST_FLIGHT_BYTES).max(1).ilog2();
     }
 
     /// The message that was last sent may take this long to arrive.
@@ -350,6 +396,9 @@ impl Replica {
 
     pub(crate) fn ponged(&mut self, now: Instant) {
         let Some(pinged_at) = self.pinged_at.take() else { return };
+        if std::mem::take(&mut self.is_probing) {
+            return;
+        }
         // A slow replica would otherwise come to seem far, and not be looked at again when it is well.
         if !self.is_slow || self.round_trips.len() < SAMPLES {
             if self.round_trips.len() == SAMPLES {
@@ -370,12 +419,13 @@ impl Replica {
 
     /// Others are preferred for a while.
     pub(super) fn begin_probation(&mut self, now: Instant) {
-        (self.probation_since, self.probation_until) = (now, Some(now + PROBATION));
+        let earned = self.last_lapse.map(|(at, probation)| at + probation);
+        (self.probation_since, self.probation_until) = (now, earned.max(Some(now + PROBATION)));
     }
 
     /// A probation that is running lasts as if it began now, and keeps its rank.
     pub(super) fn extend_probation(&mut self, now: Instant) {
-        self.probation_until = self.probation_until.map(|_| now + PROBATION);
+        self.probation_until = self.probation_until.map(|until| until.max(now + PROBATION));
     }
 
     pub(crate) fn fail(&mut self, now: Instant, trouble: Trouble) {
@@ -416,6 +466,9 @@ impl Replica {
             self.trouble = Some(Trouble::Silent);
             if self.owed > 0 {
                 detector.on_departure(now);
+                let relapse = self.last_lapse.filter(|(at, it)| now < *at + *it + RELAPSE_WITHIN);
+                let probation = relapse.map_or(PROBATION, |(_, it)| it * RELAPSE_FACTOR);
+                self.last_lapse = Some((now, probation.min(PROBATION_MAX)));
             }
             return None;
         }
@@ -465,8 +518,10 @@ impl Replica {
                 return Ok(Action::HangUp);
             }
             Connection::Open => {
-                due(self.ping_at())?;
+                let ping_at = self.ping_at();
+                due(self.probe_at().map_or(ping_at, |at| at.min(ping_at)))?;
                 self.ping(now);
+                self.is_probing = now < ping_at;
                 return Ok(Action::Ping);
             }
         };
@@ -480,6 +535,6 @@ impl Replica {
         if !self.owes() {
             self.quiet_since = now;
         }
-        self.pinged_at = Some(now);
+        (self.pinged_at, self.is_probing) = (Some(now), false);
     }
 }

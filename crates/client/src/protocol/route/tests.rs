@@ -551,7 +551,7 @@ fn it_does_not_blame_the_replica_when_its_own_process_stalls() {
 #[test]
 fn it_grows_patient_with_a_replica_that_is_heard_unevenly() {
     let mut world = World::settled();
-    for gap_ms in [100, 220, 400] {
+    for gap_ms in [149, 249, 449] {
         world.send();
         world.health[1] = Health::Paused;
         world.run(gap_ms);
@@ -648,5 +648,107 @@ fn it_settles_once_one_replica_serves_whatever_went_wrong_before() {
             world.route.is_settled()
         });
         assert!(settles, "seed {seed}: {:?}", world.route.troubles());
+    }
+}
+
+#[test]
+fn it_leaves_a_gateway_that_still_speaks_once_that_is_unlisted_and_a_batch_is_late() {
+    for (listing, age_ms, stays) in [(Some(0), 5_000, true), (None, 90, true), (None, 110, false)] {
+        let mut world = World::settled();
+        (world.answering, world.route.oldest_sent_at) = (false, Some(world.now));
+        world.send();
+        world.report([Some(0), listing, Some(0), Some(0)]);
+        world.run(age_ms);
+        assert_eq!(world.route.current() == Some(NEAREST), stays, "{listing:?}, {age_ms} ms");
+        assert_eq!(world.owed[NEAREST.index()], usize::from(stays));
+    }
+}
+
+#[test]
+fn an_idle_client_leaves_a_silent_gateway_on_its_spares_word_and_returns_only_on_that() {
+    let mut world = World::settled();
+    world.health[NEAREST.index()] = Health::Paused;
+    world.report([Some(0), None, Some(0), Some(0)]);
+    world.run(80);
+    assert_eq!(world.route.current(), Some(SPARE));
+    world.health[NEAREST.index()] = Health::Well;
+    world.run(5_000);
+    assert_eq!(world.route.current(), Some(SPARE));
+    world.report([Some(0); 4]);
+    world.run(1);
+    assert_eq!(world.route.current(), Some(NEAREST));
+}
+
+#[test]
+fn it_does_not_return_to_a_gateway_that_has_come_to_be_slow_during_its_probation() {
+    let mut world = World::settled();
+    assert!(!stays_through(&mut world, 300));
+    world.health[NEAREST.index()] = Health::Starved;
+    for _ in 0..3_000 {
+        world.run(1);
+        assert_eq!(world.route.current(), Some(SPARE));
+    }
+}
+
+#[test]
+fn a_slow_gateway_is_left_to_answer_a_queue() {
+    let mut world = World::settled();
+    (world.answering, world.route.oldest_sent_at) = (false, Some(world.now));
+    world.send();
+    world.run(2_000);
+    world.health[NEAREST.index()] = Health::Starved;
+    world.run(1_000);
+    assert_eq!((world.route.current(), world.owed[NEAREST.index()]), (Some(SPARE), 1));
+    world.health[NEAREST.index()] = Health::CutOff;
+    world.run(100);
+    assert_eq!(world.owed[NEAREST.index()], 0);
+}
+
+#[test]
+fn it_stays_away_longer_from_a_gateway_that_keeps_falling_silent() {
+    let mut world = World::settled();
+    for (well_ms, away_s) in [(0, 1), (5_000, 7), (5_000, 59), (5_000, 59), (15_000, 1)] {
+        world.run(well_ms);
+        assert!(!stays_through(&mut world, 300));
+        let is_back = |_: &u32| {
+            world.run(1_000);
+            world.route.current() == Some(NEAREST)
+        };
+        assert_eq!((1..100).find(is_back), Some(away_s + u32::from(away_s > 1)));
+    }
+}
+
+#[test]
+fn it_probes_once_for_a_missed_keep_alive_unless_the_gateway_is_crowded() {
+    for (keep_alive_ms, probes) in [(0, 1), (150, 0)] {
+        let mut world = World { keep_alive_ms, ..World::new() };
+        world.run(3_000);
+        let (round_trip, pings) = (world.route.replica(NEAREST).round_trip(), world.pings);
+        (0..5).for_each(|_| assert!(stays_through(&mut world, 180)));
+        assert_eq!(world.pings - pings, 5 * probes);
+        assert_eq!(world.route.replica(NEAREST).round_trip(), round_trip);
+    }
+}
+
+#[test]
+fn the_clients_of_a_crowd_keep_one_gateway_and_scatter_over_the_spares_that_are_nearly_as_good() {
+    for (reconnect_spread_ms, shares) in [
+        (1_500, [0..=0, 0..=0, 100..=100, 0..=0]),
+        (CROWD_SPREAD_MS, [35..=65, 0..=0, 35..=65, 0..=0]),
+    ] {
+        let mut heirs = [0; 4];
+        for nth in 0..100 {
+            let mut world = World { reconnect_spread_ms, tells_round_trips: true, ..World::new() };
+            world.route.spread = f64::from(nth) / 100.0;
+            world.run(3_000);
+            assert_eq!((world.route.current(), world.connected().len()), (Some(NEAREST), KEPT));
+            world.health[NEAREST.index()] = Health::Dead;
+            world.run(1);
+            let heir = world.route.current().unwrap();
+            world.run(6_000);
+            assert_eq!(world.route.current(), Some(heir));
+            heirs[heir.index()] += 1;
+        }
+        assert!(shares.iter().zip(&heirs).all(|(share, it)| share.contains(it)), "{heirs:?}");
     }
 }

@@ -241,7 +241,7 @@ impl Injector {
         let following = async {
             let (pings, mut responses) = self.port.stream().await?;
             for ping in 1.. {
-                pings.send(pb::SubmitRequest { batches: Vec::new(), ping }).await?;
+                pings.send(pb::SubmitRequest { ping, ..Default::default() }).await?;
                 let response = loop {
                     let response = responses.message().await?.context("the stream has ended")?;
                     if response.pong == Some(ping) {
