@@ -22,6 +22,8 @@ This is the scorecard's `cold-spare`.
 | As it was | 905 (790) | 971 (862) | 864 (793) | 893 (826) | 2 |
 | Both ends widen their receive windows | 895 (792) | 950 (836) | 895 (800) | 897 (793) | 2 |
 | And the backlog goes in growing messages | 426 (465) | 507 (643) | 436 (511) | 541 (631) | 1 |
+| **All of this page** | **296 (262), 268 (227), 305 (260)** | 380 (359) | | 368 (326) | 1 |
+| As it was, alternated with those | 929 (796), 908 (806) | | | | 2 |
 
 **The wrong guess was that the receive window mattered most.** It did on machines with packets of 60,000 bytes, where a first flight is 600 KB. With 1,500 bytes the sender's slow start comes first.
 The whole backlog had been merged into one message. The spare owes no keep-alive until it has all of a message, so it seemed silent, and the member began again on another cold connection.
@@ -76,6 +78,8 @@ With 10,000 members at 100,000 operations a second, on 24 cores and through the 
 | As it was | 760 (820) | 645 | 1,438 |
 | All of this page, without scattering | 873 (840) | 743 | 1,510 |
 | With it | 553 (484) | 399 | 1,429 |
+
+The daily peak without a fault had a p99 of 192 and 173 with all of this page, and 186 and 179 without, in alternated runs on 24 cores. The first had 5% steal. Nobody moved.
 
 ## What is left
 
