@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """The archive has two copies. One bit of a pack decays in the first, within the signatures of a block's certificate.
 The second copy is sound. The payee asks the observer for that payment's receipt, and tries to return the payment.
 

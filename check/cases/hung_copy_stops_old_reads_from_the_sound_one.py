@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """An observer is given both copies of the archive. The first stops answering, and the second is sound.
 
 Promised (archive.md, old-payments.md): any one copy is enough to read the archive, and the observer is to be given all.

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """An observer keeps a day of an archive that has daily snapshots. Every copy loses one pack, which stops the indexing.
 Once that block is older than `archive_days`, the operator deletes the index, as old-payments.md says.
 

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """An observer has indexed blocks of the archive that a recovery then gives up. Its data is rebuilt, as its log advises.
 The floor rises into those heights before the ledger has made as many blocks again.
 

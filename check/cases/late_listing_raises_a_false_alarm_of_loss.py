@@ -1,10 +1,10 @@
-# Verdict: fails (outside)
+# Verdict: holds (outside)
 """An S3-compatible store gives a new object at once, but lists it late. It loses nothing.
 
 docs/archive.md offers "a store other than Amazon's", and asks for no consistent listing. Expected: no alarm, since a
 get finds every object.
-What happens: a snapshot that is not listed yet counts as lost, with no get, and the alarm freezes the floor until the
-operator resolves it. The archiver has its default settings. With --control objects are listed at once.
+What happened: a snapshot that was not listed yet counted as lost, with no get, and the alarm froze the floor until the
+operator resolved it. The archiver has its default settings. With --control objects are listed at once.
 """
 
 import re

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """An observer keeps the index of the archive on a disk of its own, as the manual advises. That disk cannot be written
 at the next start, as when it has failed, or the shipped unit keeps the process out of it.
 

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """A majority of the disks are lost, and the outage lasts two hours. The archive holds a few blocks more than the disk
 that is left, and the recovery gives those up. The observer and its index hold none of them. The runbook opens the
 cluster in step 7, and gives the archiver the new profile in step 9.

@@ -6,6 +6,7 @@ import sys
 import time
 import uuid
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from cluster import PATIENCE_S
@@ -68,6 +69,27 @@ class Scheme(Operator):
         until(name, file.exists)
         held = os.open(file, os.O_RDONLY)
         return lambda: os.fstat(held).st_nlink == 0
+
+    def while_floor_passes(self, read: Callable[[], Any]) -> Any:
+        """Holds up a read of the voter's history until the floor has passed every block, and gives its result."""
+        self.stop(0, how=signal.SIGTERM)
+        [blocks], hold, held = self.data(0).rglob("history-*.blocks"), self.home / "hold", self.home / "held"
+        # A start gives the growing segment the next serial.
+        blocks = blocks.with_stem(f"history-{int(blocks.stem.split('-')[1]) + 1:010}")
+        shim = {"HOLD_PATH": str(blocks), "HOLD_FILE": str(hold), "HELD_FILE": str(held)}
+        self.start(0, env=shim | {"LD_PRELOAD": self.library("hold_open")})
+        assert self.ready(0)
+        hold.touch()
+        with ThreadPoolExecutor() as pool:
+            result = pool.submit(read)
+            try:
+                until("the read to begin", held.exists)
+                place = self.pay_singly(2)[0][1]
+                self.raise_floor(place.height + 1)
+                self.await_floor(place, 0)
+            finally:
+                held.unlink(missing_ok=True)
+            return result.result()
 
     def print_errors(self) -> None:
         print(*[it for it in (self.home / f"{OBSERVER}.log").read_text().splitlines() if "ERROR" in it][-4:], sep="\n")

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """The bucket of an observer's archive answers 503 for a while. A member looks up an old payment with
 `prefer_observers`.
 

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """The replica from which the archiver reads has caught up after a stop, and so has one certificate for many blocks. The
 operator raises the floor to a height among them, and a member asks the observer for a receipt from just below.
 

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """An observer keeps a day of the archive. A member fetches the receipt of one of the oldest payments just as the
 observer deletes that part of its index, in its daily course. The read is held up to make the two meet.
 

@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """A ledger began under rules 2, as every ledger of release 0.2.0 did, and was upgraded. An observer indexes its
 archive, and is then restarted in good order.
 

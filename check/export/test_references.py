@@ -1,6 +1,7 @@
-"""The loader's table holds each reference as the ledger does. These are open bugs, which docs/known-issues.md lists."""
+"""The loader's table holds each reference as the ledger does."""
 
 import os
+import random
 import subprocess
 import sys
 import uuid
@@ -8,15 +9,10 @@ from pathlib import Path
 
 import pytest
 from cluster import KESTREL, ROOT, dev
-from kestrel import Transfer
+from kestrel import Decision, Transfer
 from test_postgres import Postgres, postgres  # noqa: F401
 
 
-class WrongTable(Exception):
-    """Only this is expected, so that a failed set-up still fails the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=WrongTable, reason="it loads a spreadsheet's CSV, and states no encoding")
 @pytest.mark.parametrize(
     ("encoding", "reference"),
     [("UTF8", "+4900000000017"), ("UTF8", "INV\\2027\\17"), ("LATIN1", "Zo\u00eb"), ("EUC_JP", "5 \u20ac")],
@@ -40,5 +36,27 @@ def test_the_table_holds_the_ledgers_references(
     if code and encoding != "UTF8" and postgres.ask("select to_regclass('payments')") == [[""]]:
         return  # To refuse such a database at the start is right too.
     postgres.settings["PGCLIENTENCODING"] = "UTF8"
-    if (held := postgres.ask("select reference from payments where paid = 7")) != [[reference]]:
-        raise WrongTable(f"the loader exits with {code}, and the table has {held}")
+    assert postgres.ask("select reference from payments where paid = 7") == [[reference]]
+
+
+def test_no_reference_is_changed_or_ends_the_data(tmp_path: Path, postgres: Postgres) -> None:  # noqa: F811
+    pieces = [
+        *"\\\"',;|=+-@.\n\r\t xN\u00a0\u0085\u200b\ufeff\u202e\uff1d\U0001f600",
+        "\\.",
+        "\\x",
+        "\\u001b",
+        "\\u0000",
+    ]
+    draw = random.Random(1)
+    references = ["".join(draw.choices(pieces, k=draw.randint(1, 9))) for _ in range(1000)]
+    references += ["x\n\\.\ndrop table payments;\n", "a\0b"]
+    with dev(tmp_path, 1) as cluster, cluster.client(1) as bank:
+        paid = bank.pay_batch([(uuid.uuid4(), Transfer(101, 201, 7, it, b"\\,")) for it in references])
+        assert all(isinstance(it, Decision) and it.settled for it in paid)
+        settings = os.environ | postgres.settings | {"PATH": f"{KESTREL.parent}:{os.environ['PATH']}"}
+        loader = [sys.executable, ROOT / "deploy/export/load_postgres.py"]
+        subprocess.run(loader, cwd=cluster.home, env=settings, check=True)
+
+    columns = "encode(convert_to(reference, 'UTF8'), 'hex'), encode(details, 'hex')"
+    held = postgres.ask(f"select {columns} from payments where paid = 7 order by height, index")
+    assert held == [[it.replace("\0", "\\u0000").encode().hex(), "5c2c"] for it in references]

@@ -24,7 +24,7 @@ pub use indexer::Indexer;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub use read::{ArchivedStatement, Audit, Reader};
 pub use stopped::StoppedDisk;
-pub use storage::{Alarm, AlarmKind, Archive, Location, Medium, Scrubbed, Unsuitable};
+pub use storage::{Alarm, AlarmKind, Archive, Location, Medium, Scrubbed, Unsuitable, Unusable};
 use tokio::runtime::{Builder, Runtime};
 pub use verify::{Backup, Verified};
 

@@ -5,7 +5,8 @@ use std::{ffi::c_long, io, path::PathBuf, process::ExitCode, thread};
 use anyhow::Result;
 use kestrel_archive::Indexer;
 use kestrel_server::{Config, ConfigError, Failure, LogFormat, Override};
-use kestrel_store::{RealDisk, history::Salt};
+use kestrel_store::history::Salt;
+use kestrel_types::ClusterKeys;
 use rustix::process::{Signal, getpid, kill_process};
 
 use crate::old_files::refuse_old_files;
@@ -50,16 +51,17 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     }
     let run = |config| {
         refuse_old_files(&config)?;
-        let archive = config.archive();
-        let disk = archive.as_ref().map(|(.., dir)| RealDisk::new(dir)).transpose()?;
         kestrel_server::run_beside(
             &config,
             || mimalloc::collect(true),
             |gateway| {
-                let Some(((locations, period, _), disk)) = archive.zip(disk) else { return };
-                let (cluster, live) = (gateway.cluster(), gateway.history().clone());
-                Indexer { locations, cluster, disk, period, live, salt: Salt(rand::random()) }
-                    .start();
+                let Some((locations, period, dir)) = config.archive() else { return };
+                let live = gateway.history().clone();
+                let keys = Box::new(move || {
+                    let timeline = gateway.current_status().timeline.clone();
+                    ClusterKeys::clone(&gateway.keys()).in_timeline(Some(timeline))
+                });
+                Indexer { locations, keys, dir, period, live, salt: Salt(rand::random()) }.start();
             },
         )
     };

@@ -3,7 +3,8 @@
 use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
 use kestrel_api::{
-    Invalid, Problem, ProblemCode, TOKEN_HEADER, pb::operator_client::OperatorClient,
+    ARCHIVE_HEADER, Invalid, Problem, ProblemCode, TOKEN_HEADER,
+    pb::operator_client::OperatorClient,
 };
 use kestrel_types::{Height, ReadToken, ReplicaId, ReplicaSet};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -11,8 +12,8 @@ use tonic::{Request, Response, Status, transport::Channel};
 
 pub(crate) use crate::tls::ledger;
 use crate::{
-    Client, Error, Obstacle, Trouble, driver::Routes, grace::Grace, link, protocol::KEPT,
-    session::ReadStart,
+    Client, Error, Obstacle, Trouble, driver::Routes, grace::Grace, link, observers::Reach,
+    protocol::KEPT, session::ReadStart,
 };
 
 /// A replica that has taken this long over a read is pinged, which shows whether it is still there.
@@ -45,11 +46,13 @@ pub enum Freshness {
 /// One pass of a read over the usable replicas.
 #[derive(Default)]
 pub(crate) struct Round {
-    tried: Vec<ReplicaId>,
+    pub(crate) tried: Vec<ReplicaId>,
     /// Then waiting may help, and more connections would only add to the load.
     met_overload: bool,
     /// An observer has said that the call goes through the log.
     pub(crate) needs_voter: bool,
+    /// The last replica to give an answer or a problem takes the archive into account.
+    pub(crate) has_met_archive: bool,
     /// Those of this pass and of all before it.
     pub(crate) refusals: Refusals,
 }
@@ -117,6 +120,20 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
+        self.read_with(freshness, message, method, Reach::Retained).await
+    }
+
+    /// Likewise, for a read that may reach back into the archive.
+    pub(crate) async fn read_with<M: Clone + 'static, R, F>(
+        &self,
+        freshness: Freshness,
+        message: impl Fn(Option<u64>) -> M,
+        method: impl Fn(Channel, Request<M>) -> F,
+        reach: Reach<'_, R>,
+    ) -> Result<(ReadStart, R), Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
         let session = &self.0.shared.token;
         let (timeline, read) = (session.timeline(), self.begin_read(freshness));
         // A linearizable read carries no token, so the session presents its own in a read before it.
@@ -135,7 +152,7 @@ impl Client {
             }
             session.confirm(&replaced);
         }
-        let response = self.call(message(read.token), &method).await;
+        let response = self.call_with(message(read.token), &method, &reach).await;
         if let Freshness::Includes(token) = freshness
             && token.is_checked()
             && response.is_ok()
@@ -153,7 +170,7 @@ impl Client {
         }
         let mut again = self.begin_read(Freshness::Linearizable);
         again.doubt = Some(session.doubt());
-        Ok((again, self.call(message(None), &method).await?))
+        Ok((again, self.call_with(message(None), &method, &reach).await?))
     }
 
     /// Notes that a read has found the state at `height`.
@@ -257,12 +274,14 @@ impl Client {
             Some(Ok(response)) => {
                 grace.on_answered(begun.elapsed());
                 shared.token.raise_checked(timeline, token_of(&response).unwrap_or_default());
+                round.has_met_archive = response.metadata().contains_key(ARCHIVE_HEADER);
                 return Ok(Some(response.into_inner()));
             }
             Some(Err(status)) => status,
             None => return Ok(None),
         };
         *obstacle = Obstacle::TurnedAway(id, link::describe(&status));
+        round.has_met_archive = status.metadata().contains_key(ARCHIVE_HEADER);
         let Some(problem) = Problem::from_status(&status) else { return Ok(None) };
         if let Some(error) = Error::lasting(&problem) {
             shared.coverage.miss();
@@ -280,7 +299,10 @@ impl Client {
 
     /// The best usable replica that has not been tried in this round. When none is left, it asks
     /// for a connection to one more, and begins a new round.
-    async fn pick(&self, round: &mut Round) -> Result<Option<(ReplicaId, Channel)>, Error> {
+    pub(crate) async fn pick(
+        &self,
+        round: &mut Round,
+    ) -> Result<Option<(ReplicaId, Channel)>, Error> {
         let mut routes = self.0.routes.clone();
         // An observer may come to serve while no voter can be reached.
         let known = |it: &Routes| {

@@ -6,6 +6,7 @@ use kestrel_types::{BusinessDate, ClosedDay, DayStatement, MemberId};
 use crate::{
     Client, Error, Freshness,
     call::{ledger, operator},
+    observers::Reach,
 };
 
 impl Client {
@@ -20,7 +21,12 @@ impl Client {
         let (member, date) = (Some(member.0), date.map(|it| it.to_string()));
         let request = |token| pb::GetDayStatementRequest { member, date: date.clone(), token };
         let (read, response) = self
-            .read(freshness, request, |to, it| async { ledger(to).get_day_statement(it).await })
+            .read_with(
+                freshness,
+                request,
+                |to, it| async { ledger(to).get_day_statement(it).await },
+                Reach::archived(),
+            )
             .await?;
         self.finish_read(read, response.height);
         Ok(response.try_into()?)
@@ -55,7 +61,12 @@ impl Client {
     ) -> Result<pb::GetTrialBalanceResponse, Error> {
         let request = |token| pb::GetTrialBalanceRequest { date: date.clone(), cursor, token };
         let (read, page) = self
-            .read(freshness, request, |to, it| async { operator(to).get_trial_balance(it).await })
+            .read_with(
+                freshness,
+                request,
+                |to, it| async { operator(to).get_trial_balance(it).await },
+                Reach::archived(),
+            )
             .await?;
         self.finish_read(read, page.height);
         Ok(page)

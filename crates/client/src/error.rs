@@ -143,6 +143,12 @@ pub enum Obstacle {
     /// The request's number was used, and the replicas asked lack the history of that use.
     #[error("the number was used before, and its outcome is not at hand yet")]
     HistoryMissing,
+    /// The read reaches below the floor, and an observer that may have the archive has not answered.
+    #[error(
+        "the voters no longer retain that history, and an observer that may have it in the archive \
+         has not answered. Ask again later, or name a later start"
+    )]
+    ArchiveOutOfReach,
     /// The ledger takes no more gaps from this client, or no more clients from this member, or is
     /// still releasing the member's expired holds.
     #[error(

@@ -3,54 +3,95 @@
 use std::time::Duration;
 
 use kestrel_api::pb;
-use kestrel_types::{Height, MemberId, Operation, PaymentId, ReadToken, Seq, TimelineId, Verifier};
+use kestrel_types::{
+    EventKind, Height, MemberId, Operation, PaymentId, ReadToken, Seq, TimelineId, Verifier,
+};
 
 use crate::{
     Client, Decision, Error, FeedEntry, FeedEvent, FeedNotice, Freshness, Recorded, Since, Subject,
     call::{Round, ledger},
     feed,
+    observers::Reach,
     protocol::Origin,
     since::SinceFields,
 };
 
 /// Which payments to find.
 #[derive(Clone, Debug, PartialEq)]
-pub struct PaymentSearch(pub(crate) pb::FindPaymentsRequest);
+pub struct PaymentSearch(pub(crate) pb::FindPaymentsRequest, Depth);
+
+/// Whether a search waits for an observer that has the archive.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Depth {
+    Retained,
+    Archived,
+}
 
 impl PaymentSearch {
     /// Those with this id. Each member has its own ids, so there may be several.
     pub fn by_id(id: PaymentId) -> Self {
-        Self(pb::FindPaymentsRequest { payment_id: Some(id.to_string()), ..Default::default() })
+        Self(
+            pb::FindPaymentsRequest { payment_id: Some(id.to_string()), ..Default::default() },
+            Depth::Archived,
+        )
     }
 
     /// Those with an id that have exactly this reference.
     pub fn by_reference(reference: &str) -> Self {
-        Self(pb::FindPaymentsRequest { reference: reference.into(), ..Default::default() })
+        Self(
+            pb::FindPaymentsRequest { reference: reference.into(), ..Default::default() },
+            Depth::Archived,
+        )
     }
 
     /// Only those that this member sent.
     #[must_use]
     pub fn sent_by(self, payer: MemberId) -> Self {
-        Self(pb::FindPaymentsRequest { payer: Some(payer.0), ..self.0 })
+        Self(pb::FindPaymentsRequest { payer: Some(payer.0), ..self.0 }, self.1)
     }
 
     /// With the notices about them, and any notice that has the id as its own.
     #[must_use]
     pub fn with_notices(self) -> Self {
-        Self(pb::FindPaymentsRequest { with_notices: Some(true), ..self.0 })
+        Self(pb::FindPaymentsRequest { with_notices: Some(true), ..self.0 }, self.1)
     }
 
     /// Undoes [`with_notices`](Self::with_notices).
     #[must_use]
     pub fn without_notices(self) -> Self {
-        Self(pb::FindPaymentsRequest { with_notices: None, ..self.0 })
+        Self(pb::FindPaymentsRequest { with_notices: None, ..self.0 }, self.1)
+    }
+
+    /// Takes the answer of whichever replica gives one, even if an observer with the archive could give more. That suits
+    /// a search on a payment's way, which no observer must hold up.
+    #[must_use]
+    pub fn without_waiting_for_archive(self) -> Self {
+        Self(self.0, Depth::Retained)
     }
 
     /// Only those above this checked token or height. One that a recovery may have lost counts as the last height
     /// that was kept.
     #[must_use]
     pub fn since(self, since: impl Into<ReadToken>) -> Self {
-        Self(pb::FindPaymentsRequest { since: Some(since.into().0), ..self.0 })
+        Self(pb::FindPaymentsRequest { since: Some(since.into().0), ..self.0 }, self.1)
+    }
+
+    /// Whether older history may add to this page. All else about a payment follows it, so a search by id that has
+    /// found the payment itself needs no more.
+    fn may_lack_older(&self, page: &pb::FindPaymentsResponse) -> bool {
+        if page.truncated_before.is_none() {
+            return false;
+        }
+        let id = self.0.payment_id.as_deref().and_then(|it| it.parse::<PaymentId>().ok());
+        let (Some(id), Ok(found)) = (id, FoundPayments::from_wire(page.clone())) else {
+            return true;
+        };
+        let is_it = |FeedEntry { sent, received, .. }: &FeedEntry| {
+            sent.as_ref().is_some_and(|it| it.request.operation.payment_id() == Some(id))
+                || received.iter().any(|it| it.payment_id == Some(id))
+        };
+        let is_offer = |it: &FeedEvent| matches!(it.event.kind, EventKind::Offered { .. });
+        !found.entries.iter().any(is_it) && !found.events.iter().any(is_offer)
     }
 }
 
@@ -124,7 +165,7 @@ impl Client {
         id: PaymentId,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        unless_claimed(self.recorded(id, None, freshness).await?)
+        unless_claimed(self.recorded_at(Depth::Archived, id, None, freshness).await?)
     }
 
     /// As [`payment`](Self::payment), for an id that was first sent after `since`.
@@ -134,12 +175,23 @@ impl Client {
         id: PaymentId,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        unless_claimed(self.recorded(id, Some(since), freshness).await?)
+        unless_claimed(self.recorded_at(Depth::Archived, id, Some(since), freshness).await?)
     }
 
-    /// As those two, but it also shows a [claim](Subject::claim).
+    /// As those two, but it also shows a [claim](Subject::claim). It is meant for a payment's way, and so does not
+    /// [wait for the archive](PaymentSearch::without_waiting_for_archive).
     pub async fn recorded(
         &self,
+        id: PaymentId,
+        since: Option<Since>,
+        freshness: Freshness,
+    ) -> Result<Option<Recorded>, Error> {
+        self.recorded_at(Depth::Retained, id, since, freshness).await
+    }
+
+    async fn recorded_at(
+        &self,
+        depth: Depth,
         id: PaymentId,
         since: Option<Since>,
         freshness: Freshness,
@@ -147,7 +199,7 @@ impl Client {
         let attempt = |SinceFields { since, since_time_us }| {
             let search =
                 pb::FindPaymentsRequest { since, since_time_us, ..PaymentSearch::by_id(id).0 };
-            self.own_payment(id, PaymentSearch(search), freshness)
+            self.own_payment(id, PaymentSearch(search, depth), freshness)
         };
         match since {
             Some(since) => Box::pin(self.attempt_since(since, attempt)).await,
@@ -220,16 +272,21 @@ impl Client {
         freshness: Freshness,
     ) -> Result<(FoundPayments, Option<PaymentSearch>), Error> {
         let request = |token| pb::FindPaymentsRequest { token, ..search.0.clone() };
-        let (read, page) = self
-            .read(freshness, request, |to, it| async { ledger(to).find_payments(it).await })
-            .await?;
+        let find = |to, it| async { ledger(to).find_payments(it).await };
+        let is_cut = |page: &pb::FindPaymentsResponse| search.may_lack_older(page);
+        let reach = match search.1 {
+            Depth::Retained => Reach::Retained,
+            Depth::Archived => Reach::Archived(&is_cut),
+        };
+        let (read, page) = self.read_with(freshness, request, find, reach).await?;
         let (height, cursor) = (page.height, page.next);
         let found = FoundPayments::from_wire(page)?;
         let last = found.entries.last().map(|it| it.place);
         let last = last.max(found.events.last().map(|it| it.place));
         let last = last.max(found.notices.last().map(|it| it.place));
         self.finish_read(read, last.map_or(0, |place| place.height.0).max(height));
-        let rest = |_| PaymentSearch(pb::FindPaymentsRequest { cursor, ..search.0.clone() });
+        let rest =
+            |_| PaymentSearch(pb::FindPaymentsRequest { cursor, ..search.0.clone() }, search.1);
         Ok((found, cursor.map(rest)))
     }
 

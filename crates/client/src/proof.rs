@@ -8,7 +8,7 @@ use kestrel_types::{
     AccountId, BalanceProof, ClusterKeys, Fact, Finality, Height, Place, ReadToken, Receipt,
 };
 
-use crate::{Client, Error, Freshness, call::ledger};
+use crate::{Client, Error, Freshness, call::ledger, observers::Reach};
 
 impl Client {
     /// What the receipt of the request at `place` proves, and the receipt. It is for the request's
@@ -29,8 +29,8 @@ impl Client {
     ) -> Result<(Fact, Receipt), Error> {
         let request =
             pb::GetReceiptRequest { height: place.height.0, index: place.index, with_details };
-        let receipt =
-            self.call(request, |to, it| async { ledger(to).get_receipt(it).await }).await?;
+        let get = |to, it| async { ledger(to).get_receipt(it).await };
+        let receipt = self.call_with(request, get, &Reach::archived()).await?;
         let keys = self.keys_for(receipt.finality.clone()).await?;
         let (fact, receipt) = check_receipt(receipt, place, &keys)?;
         self.observe(place.height.0);

@@ -205,7 +205,7 @@ impl Client {
             return true;
         }
         let id = PaymentId::from_name("any");
-        let mut search = PaymentSearch::by_id(id);
+        let mut search = PaymentSearch::by_id(id).without_waiting_for_archive();
         search.0.since_time_us = Some(time.0);
         matches!(self.own_payment(id, search, Freshness::Session).await, Err(Error::Invalid(_)))
     }

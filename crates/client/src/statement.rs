@@ -5,7 +5,7 @@ use kestrel_types::{
     AccountId, Balance, Currency, Details, Height, PaymentId, Place, ReturnOf, Timestamp,
 };
 
-use crate::{Client, Error, Freshness, Read, call::ledger};
+use crate::{Client, Error, Freshness, Read, call::ledger, observers::Reach};
 
 /// Which entries a statement covers. The default is all that are retained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -112,9 +112,10 @@ impl Client {
             with_details: period.with_details.then_some(true),
             token,
         };
-        let (read, page) = self
-            .read(freshness, request, |to, it| async { ledger(to).get_statement(it).await })
-            .await?;
+        let get = |to, it| async { ledger(to).get_statement(it).await };
+        let is_cut = |page: &pb::GetStatementResponse| page.truncated_before.is_some();
+        let (read, page) =
+            self.read_with(freshness, request, get, Reach::Archived(&is_cut)).await?;
         let entry = |entry: pb::StatementEntry| {
             Ok(Entry {
                 details_unknown: entry.details_unknown(),

@@ -181,6 +181,7 @@ impl Connector {
         let (client, present) =
             (&self.client, async || Ok::<_, Error>(self.client.feed_from_now().await?.cursor()));
         let (mut is_open, mut told_at) = (false, None);
+        let is_from_earliest = matches!(start, Start::Earliest);
         let start = match start {
             Start::Earliest => {
                 Position { cursor: client.feed_from_earliest().await?.cursor(), read: None }
@@ -211,6 +212,15 @@ impl Connector {
                     tracing::warn!("a reader waits for the ledger: {error}");
                     tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
                     b": waiting for the ledger\n".into()
+                }
+                // The floor has risen before the reader was given anything, and it wants whatever is the earliest.
+                Err(Error::TooOld) if is_from_earliest && !is_open => {
+                    let feed = client.feed_from_earliest().await?;
+                    if feed.cursor().height <= reader.start.cursor.height {
+                        return Err(Error::TooOld);
+                    }
+                    (reader.start.cursor, reader.feed, reader.page) = (feed.cursor(), feed, None);
+                    continue;
                 }
                 page => page?,
             };

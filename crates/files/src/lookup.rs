@@ -177,8 +177,9 @@ impl Found {
         }
     }
 
+    /// These searches lie on the way of answers, returns and the stream, which must go on while an observer is down.
     pub(crate) fn first_page(&self) -> PaymentSearch {
-        let search = PaymentSearch::by_id(self.id);
+        let search = PaymentSearch::by_id(self.id).without_waiting_for_archive();
         self.payer.into_iter().fold(search, |it, payer| it.sent_by(payer).with_notices())
     }
 

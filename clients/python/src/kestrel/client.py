@@ -447,17 +447,23 @@ class Client(Reports):
         If the retained history has none and older history is gone, it raises `TooOld`. It raises
         `Conflict` if a connector or a file has taken the id, to send the instruction under another.
         """
-        own = self._recorded(payment_id, freshness)
+        own = self._recorded(payment_id, freshness, waits_for_archive=True)
         if own and aliases.is_claim(own):
             raise aliases.taken(payment_id)
         return own
 
     def _recorded(
-        self, payment_id: str | uuid.UUID, freshness: Freshness, since: int | None = None
+        self,
+        payment_id: str | uuid.UUID,
+        freshness: Freshness,
+        since: int | None = None,
+        waits_for_archive: bool = False,
     ) -> Recorded | None:
-        found = self.find_payments(
-            payment_id, payer=self.member, since=since, freshness=freshness, with_notices=True
+        """By default it does not wait for the archive, so that no observer holds up a payment."""
+        request = ledger_pb2.FindPaymentsRequest(
+            payment_id=str(payment_id), payer=self.member, since=since, with_notices=True
         )
+        found = self._find(request, freshness, waits_for_archive)
         # The search also gives the payment's returns and notices.
         id = str(uuid.UUID(str(payment_id)))
         uses = (it.sent for it in found.entries if it.sent and it.sent.payment_id == id)
@@ -484,18 +490,20 @@ class Client(Reports):
         token or height. `with_notices` adds the notices about them.
         """
         request = ledger_pb2.FindPaymentsRequest(
-            reference=reference,
-            payer=payer,
-            since=since,
-            token=self._token_for(freshness),
-            with_notices=with_notices or None,
+            reference=reference, payer=payer, since=since, with_notices=with_notices or None
         )
         if payment_id is not None:
             request.payment_id = str(payment_id)
+        return self._find(request, freshness, waits_for_archive=True)
+
+    def _find(
+        self, request: ledger_pb2.FindPaymentsRequest, freshness: Freshness, waits_for_archive: bool
+    ) -> FoundPayments:
+        request.MergeFrom(ledger_pb2.FindPaymentsRequest(token=self._token_for(freshness)))
         found = ledger_pb2.FindPaymentsResponse()
         while True:
             page = self._read_at(
-                freshness, "Ledger/FindPayments", request, ledger_pb2.FindPaymentsResponse
+                freshness, "Ledger/FindPayments", request, type(found), waits_for_archive
             )
             found.MergeFrom(page)
             if not page.HasField("next"):
@@ -667,10 +675,17 @@ class Client(Reports):
         self._observe(getattr(response, "height", 0))
         return response
 
-    def _read(self, method: str, request: Message, reply: type[M], wait_s: float = 0.0) -> M:
-        told = self._told
+    def _read(
+        self,
+        method: str,
+        request: Message,
+        reply: type[M],
+        wait_s: float = 0.0,
+        waits_for_archive: bool = True,
+    ) -> M:
+        told, deadline_s = self._told, self._deadline_s + wait_s
         try:
-            response = self._driver.read(method, request, reply, self._deadline_s + wait_s)
+            response = self._driver.read(method, request, reply, deadline_s, waits_for_archive)
         except errors.KestrelError as error:
             self._note_error(error)
             raise
@@ -679,7 +694,14 @@ class Client(Reports):
             self._observe(response.height, covers=told)
         return response
 
-    def _read_at(self, freshness: Freshness, method: str, request: Any, reply: type[M]) -> M:
+    def _read_at(
+        self,
+        freshness: Freshness,
+        method: str,
+        request: Any,
+        reply: type[M],
+        waits_for_archive: bool = True,
+    ) -> M:
         """A recovery can leave the session's token above the ledger's height.
 
         The token is then lowered, and the request is sent again without one.
@@ -693,7 +715,7 @@ class Client(Reports):
         if freshness != "session" or not request.HasField("token"):
             if freshness == "session" and checked != height_of(checked):
                 self._present(timeline, checked)
-            response = self._read(method, request, reply)
+            response = self._read(method, request, reply, waits_for_archive=waits_for_archive)
             if isinstance(freshness, int) and (height := height_of(freshness)) != freshness:
                 # A replica that lacks this header has checked only the height.
                 header = ledger_pb2.GetHeaderRequest(height=height)
@@ -701,7 +723,7 @@ class Client(Reports):
             return response
         request.token = checked
         try:
-            return self._read(method, request, reply)
+            return self._read(method, request, reply, waits_for_archive=waits_for_archive)
         except errors.Forked:
             if self._continuity.note_fork(timeline, request.token):
                 raise
@@ -720,7 +742,7 @@ class Client(Reports):
             with self._token_lock:
                 self._heights_since.pop(this, None)
         request.ClearField("token")
-        return self._read(method, request, reply)
+        return self._read(method, request, reply, waits_for_archive=waits_for_archive)
 
     def _present(self, timeline: int, token: int) -> None:
         """A linearizable read carries no token, so the session's goes in a read before it."""

@@ -16,7 +16,7 @@ from typing import Literal, TypeAlias, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from . import errors
+from . import archive, errors
 from .continuity import Continuity
 from .directory import Directory
 from .grace import Grace, RecentGrace
@@ -253,19 +253,61 @@ class Driver:
         pairs = zip(batches, parts, strict=True)
         return [batch.ends[index] for batch, part in pairs for index in range(len(part))]
 
-    def read(self, method: str, request: Message, reply: type[M], deadline_s: float) -> M:
+    def read(
+        self,
+        method: str,
+        request: Message,
+        reply: type[M],
+        deadline_s: float,
+        waits_for_archive: bool = True,
+    ) -> M:
         """Makes a call that changes nothing, on one replica after another until the deadline.
 
         When all that are connected have failed it, it has the route connect to one more.
         """
-        return shielded(lambda deadline: self._read(method, request, reply, deadline), deadline_s)
+        is_old = waits_for_archive and self._observers and method in archive.METHODS
+        read = self._read_back if is_old else self._read
+        return shielded(lambda deadline: read(method, request, reply, deadline), deadline_s)
 
-    def _read(self, method: str, request: Message, reply: type[M], deadline: Deadline) -> M:
+    def _read_back(self, method: str, request: Message, reply: type[M], deadline: Deadline) -> M:
+        """Makes a read that may reach into the archive, of which a voter knows nothing."""
+        assert self._observers
+        search = archive.Search(request)
+        try:
+            response = self._read(method, request, reply, deadline, search)
+            if search.is_final or not archive.stops_short(request, response):
+                return response
+            short: M | errors.TooOld = response
+        except errors.TooOld as error:
+            if search.is_final:
+                raise
+            short = error
+        search.grace = Grace(time.monotonic(), self._observers._recent_grace[method])
+        while len(search.without_archive) < len(self._observers._route.replicas):
+            if self._is_closed or not deadline.left_s():
+                troubles = self._observers._troubles()
+                raise errors.Unknown("; ".join([f"not yet known: {archive.OBSTACLE}", *troubles]))
+            time.sleep(min(archive.PAUSE_S, deadline.left_s()))
+            found = self._observers._ask_each(method, request, reply, deadline, search)
+            if found is not None:
+                return found
+        if isinstance(short, errors.TooOld):
+            raise short
+        return short
+
+    def _read(
+        self,
+        method: str,
+        request: Message,
+        reply: type[M],
+        deadline: Deadline,
+        search: archive.Search | None = None,
+    ) -> M:
         asked, obstacle, met_overload = set[int](), "no replica has answered", False
         grace = Grace(time.monotonic(), self._recent_grace[method])
         while deadline.left_s():
             if self._observers and not asked:
-                response = self._observers._ask_each(method, request, reply, deadline)
+                response = self._observers._ask_each(method, request, reply, deadline, search)
                 if response is not None:
                     return response
             with self._lock:
@@ -294,10 +336,15 @@ class Driver:
         raise self._unknown(obstacle)
 
     def _ask_each(
-        self, method: str, request: Message, reply: type[M], deadline: Deadline
+        self,
+        method: str,
+        request: Message,
+        reply: type[M],
+        deadline: Deadline,
+        search: archive.Search | None,
     ) -> M | None:
         """Asks each observer that serves, the nearest first. None leaves the call to the voters."""
-        route, asked = self._route, set[int]()
+        route, asked = self._route, set(search.without_archive if search else ())
 
         def is_known() -> bool:
             return bool(route.gateway) or all(it.trouble != CONNECTING for it in route.replicas)
@@ -312,11 +359,13 @@ class Driver:
                     break
                 asked.add(replica.id)
                 timeline = self._continuity.timeline
-                attempt = self._links[replica.id].start(method, request, reply)
-            # Any number of observers may hang, so none gets a grace, or earns one for the next.
-            grace = Grace(time.monotonic(), RecentGrace())
+                # Any number of observers may hang, so none gets a grace while a voter may answer.
+                grace = (search and search.grace) or Grace(time.monotonic(), RecentGrace())
+                attempt = self._links[replica.id].start(method, request, reply, grace.seconds())
             if not self._watch_over(replica, attempt, deadline, grace):
                 attempt.cancel()
+            elif search and search.passes_over(replica.id, attempt, _problem(attempt)):
+                continue
             elif attempt.code() == grpc.StatusCode.OK:
                 self._continuity.observe(timeline, _token(attempt))
                 return attempt.result()
@@ -370,10 +419,12 @@ class Driver:
                         doubt_at = now + DOUBT_AFTER_S
                         self._send(now, replica, SubmitRequest())
 
+    def _troubles(self) -> list[str]:
+        return [f"replica {it.id}: {it.trouble}" for it in self._route.replicas if it.trouble]
+
     def _unknown(self, obstacle: str) -> errors.Unknown:
-        troubles = [f"replica {it.id}: {it.trouble}" for it in self._route.replicas if it.trouble]
         obstacle = obstacle if self._route.gateway else "no replica is serving"
-        return errors.Unknown("; ".join([f"not yet known: {obstacle}", *troubles]))
+        return errors.Unknown("; ".join([f"not yet known: {obstacle}", *self._troubles()]))
 
     def _hopeless(self) -> errors.KestrelError | None:
         """The error for every call, if there is one."""

@@ -90,7 +90,8 @@ def _is_in_the_future(client: "Client", since_us: int) -> bool:
         return True
     search = ledger_pb2.FindPaymentsRequest(payment_id="f" * 32, since_time_us=since_us)
     try:
-        client._read("Ledger/FindPayments", search, ledger_pb2.FindPaymentsResponse)
+        reply = ledger_pb2.FindPaymentsResponse
+        client._read("Ledger/FindPayments", search, reply, waits_for_archive=False)
     except errors.KestrelError as error:
         return isinstance(error, errors.Invalid)
     return False

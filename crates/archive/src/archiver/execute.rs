@@ -42,10 +42,12 @@ pub(super) struct Executed {
 impl SnapshotJob {
     pub(super) fn write(self, session: &Session<'_>) -> Result<()> {
         let height = self.anchor.header().height;
-        let bytes = session
-            .archive
-            .write_snapshot(self.checkpoint, self.anchor, |write| session.persist(write))?;
+        let (name, bytes) =
+            session
+                .archive
+                .write_snapshot(self.checkpoint, self.anchor, |write| session.persist(write))?;
         session.persist(|| session.archive.record_first_snapshot())?;
+        *session.written_snapshot.lock() = Some((height, name));
         session.progress().note_snapshot(height, bytes);
         if self.follows_loss {
             session.source.seal(height)?;

@@ -122,9 +122,17 @@ impl Archiver {
         let head = source.head()?;
         enter_timeline(&mut archive, &source, &head)?;
         source.mark_ledger()?;
-        let (hole, lost_snapshot, failure) = Default::default();
-        let session =
-            Session { archiver: self, archive, source, head, hole, lost_snapshot, failure };
+        let (hole, written_snapshot, lost_snapshot, failure) = Default::default();
+        let session = Session {
+            archiver: self,
+            archive,
+            source,
+            head,
+            hole,
+            written_snapshot,
+            lost_snapshot,
+            failure,
+        };
         let archive = session.archive.clone();
         let ended = session.run();
         if let Some(alarm) = ended.as_ref().err().and_then(|it| it.downcast_ref::<Alarm>()) {
@@ -171,6 +179,8 @@ struct Session<'a> {
     head: Finality,
     /// The highest block that it has found lost for good. Execution must start at or above that.
     hole: Mutex<Option<Height>>,
+    /// The height and the name of the last snapshot that it has written.
+    written_snapshot: Mutex<Option<(Height, String)>>,
     /// The height of the newest snapshot that it has found lost. Another is due at once.
     lost_snapshot: Mutex<Option<Height>>,
     /// The first error of any stage, which ends the others.

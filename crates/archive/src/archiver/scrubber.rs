@@ -175,6 +175,11 @@ fn keep_restorable(session: &Session<'_>) -> Result<()> {
     let archive = Archive { may_skip: false, ..session.archive.clone() };
     let Some(newest) = report.snapshot_height else { return Ok(()) };
     if archive.snapshot_at(newest)?.is_none() {
+        // A store may list a new object late, so only a failed read shows that this one is lost.
+        let written = session.written_snapshot.lock().clone().filter(|it| it.0 >= newest);
+        if written.map_or(Ok(false), |(_, name)| archive.has_head(&name))? {
+            return Ok(());
+        }
         session.raise(&Loss::Snapshot(newest).alarm())?;
         *session.lost_snapshot.lock() = Some(newest);
     } else if report.executed_height.is_some()

@@ -41,7 +41,7 @@ const PAGE_NAMES: usize = 1000;
 /// A call to a location failed. That may pass, or be a bad sector that never does.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {0}: {1}")]
-pub(crate) struct Unusable(String, String);
+pub struct Unusable(String, String);
 
 /// An upload ran out of time although the location answers. The next attempt has more.
 #[derive(Debug, thiserror::Error)]
@@ -143,6 +143,11 @@ impl Location {
             bytes.extend_from_slice(&piece);
         }
         Ok(bytes.into())
+    }
+
+    /// Makes a small call, which shows whether the location answers.
+    pub(crate) fn ping(&self) -> Result<()> {
+        crate::RUNTIME.block_on(self.list(super::CLUSTER, Part::ALL)).map(drop)
     }
 
     async fn lists(&self, name: &str) -> Result<bool> {

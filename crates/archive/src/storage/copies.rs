@@ -5,12 +5,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicU64, Ordering},
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kestrel_types::{Height, codec};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -29,6 +30,8 @@ pub(super) const CONTENTS_OFFSET: usize = MAGIC.len() + size_of_val(&VERSION);
 /// So many of the newest objects are looked for again and again, and at most so many wait for a first look.
 const RECENT_KEPT: usize = 8;
 const RECENT_MAX: usize = 256;
+/// A member waits for a part of an object, so the next copy is asked too if none has given it within this.
+const HEDGE_AFTER: Duration = Duration::from_millis(300);
 
 /// No location holds a sound copy of an object, although all of them answered.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +63,8 @@ pub(crate) struct Copies {
     lowest_flaw: Mutex<Option<Height>>,
     /// The size of all the objects that have been put.
     written_bytes: AtomicU64,
+    /// The position of the location that reads ask first. It is the last that has stood in for one which failed.
+    preferred: AtomicUsize,
 }
 
 /// The name and the bytes of the object that holds this value.
@@ -105,7 +110,7 @@ impl Copies {
     pub(crate) fn new(locations: Vec<Location>) -> Result<Self> {
         ensure!(!locations.is_empty(), "no archive was named");
         let (failing, unrepaired, doubted, recent, repaired, failed_writes) = Default::default();
-        let (lowest_flaw, written_bytes) = Default::default();
+        let (lowest_flaw, written_bytes, preferred) = Default::default();
         Ok(Self {
             locations,
             failing,
@@ -116,6 +121,7 @@ impl Copies {
             failed_writes,
             lowest_flaw,
             written_bytes,
+            preferred,
         })
     }
 
@@ -242,28 +248,53 @@ impl Copies {
         Ok(())
     }
 
-    /// Reads the first sound copy of an object.
-    pub(crate) fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        let mut failure = Lost(name.into()).into();
-        for location in &self.locations {
-            match RUNTIME.block_on(read(location, name)) {
-                Ok(Some(bytes)) => return decode(name, &bytes),
-                Ok(None) => {}
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure)
+    /// The locations in the order in which a read asks them, each with its position.
+    fn for_reading(&self) -> impl Iterator<Item = (usize, &Location)> {
+        let all = self.locations.iter().enumerate().cycle();
+        all.skip(self.preferred.load(Ordering::Relaxed)).take(self.count())
     }
 
-    /// The first copy of a part of an object that `accept` takes.
+    /// Reads the first sound copy of an object.
+    pub(crate) fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let mut failure = None;
+        for (position, location) in self.for_reading() {
+            match RUNTIME.block_on(read(location, name)) {
+                Ok(Some(bytes)) => {
+                    failure.inspect(|_| self.preferred.store(position, Ordering::Relaxed));
+                    return decode(name, &bytes);
+                }
+                Ok(None) => {}
+                Err(error) => failure = Some(error),
+            }
+        }
+        Err(failure.unwrap_or_else(|| Lost(name.into()).into()))
+    }
+
+    /// The first copy of a part of an object to arrive that `accept` takes.
     pub(super) fn get_part<T>(
         &self,
         name: &str,
         range: std::ops::Range<u64>,
         accept: impl Fn(&[u8]) -> Option<T>,
     ) -> Option<T> {
-        let read = |it: &Location| RUNTIME.block_on(it.get_range(name, range.clone())).ok();
-        self.locations.iter().find_map(|it| accept(&read(it)?))
+        let mut unasked = self.for_reading().map(|(position, location)| {
+            let part = location.get_range(name, range.clone());
+            async move { (position, part.await) }
+        });
+        let mut asked = FuturesUnordered::new();
+        RUNTIME.block_on(async {
+            loop {
+                asked.extend(unasked.next());
+                let Ok(answer) = tokio::time::timeout(HEDGE_AFTER, asked.next()).await else {
+                    continue;
+                };
+                let (position, part) = answer?;
+                if let Some(accepted) = part.ok().and_then(|it| accept(&it)) {
+                    self.preferred.store(position, Ordering::Relaxed);
+                    return Some(accepted);
+                }
+            }
+        })
     }
 
     /// Lists a directory. If it `may_skip` locations that fail, it needs only one answer.

@@ -42,11 +42,12 @@ use kestrel_types::{ClusterId, Height, Timeline};
 
 pub use self::{
     alarms::{Alarm, AlarmKind},
+    calls::Unusable,
     location::{Location, Medium},
     scrub::Scrubbed,
 };
 pub(crate) use self::{
-    calls::{SlowLine, Unusable},
+    calls::SlowLine,
     copies::{Copies, Listing, Lost},
     packs::{PACK_BLOCKS, Pack, finality_of},
     scrub::{Damage, Depth, Loss},

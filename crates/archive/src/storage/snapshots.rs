@@ -85,6 +85,11 @@ impl Archive {
         Ok(self.snapshots_in(height..height.next())?.pop())
     }
 
+    /// Whether a snapshot's head can be read under this name, even if no listing shows it yet.
+    pub(crate) fn has_head(&self, name: &str) -> Result<bool> {
+        Ok(self.read_record::<Head>(name)?.is_some())
+    }
+
     /// The lowest snapshot at this height or above.
     pub(crate) fn snapshot_from(&self, height: Height) -> Result<Option<Snapshot>> {
         Ok(self.list_snapshots(height, |it| it.is_kept)?.into_iter().find(|it| it.is_kept))
@@ -198,14 +203,14 @@ impl Archive {
         Ok(keys)
     }
 
-    /// Stores a state, and returns its size. Each write goes through `persist`, which may try it again. That lets the
+    /// Stores a state, and returns its name and its size. Each write goes through `persist`, which may try it again. That lets the
     /// checkpoint forget each chunk once it is encoded.
     pub(crate) fn write_snapshot(
         &self,
         mut checkpoint: Checkpoint,
         anchor: Anchor,
         persist: impl Fn(&dyn Fn() -> Result<String>) -> Result<String>,
-    ) -> Result<u64> {
+    ) -> Result<(String, u64)> {
         let height = checkpoint.header().height;
         let (count, mut parts) = (checkpoint.manifest().chunks(), Vec::new());
         let (mut chunks, mut part_bytes, mut bytes) = (Vec::new(), 0, 0);
@@ -225,6 +230,6 @@ impl Archive {
         let summary = Summary { anchor, manifest, chunks: count as u32 };
         let floor = checkpoint.manifest().globals().floor;
         let head = Head { summary, floor, bytes, parts };
-        persist(&|| self.write_head(&head)).map(|_| bytes)
+        persist(&|| self.write_head(&head)).map(|name| (name, bytes))
     }
 }

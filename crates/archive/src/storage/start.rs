@@ -3,9 +3,16 @@
 use anyhow::Result;
 use kestrel_types::{Height, Term};
 
-use super::{Archive, Loss, copies::numbers};
+use super::{
+    Archive, Loss,
+    copies::{numbers, object},
+};
 
 pub(super) const START: &str = "start";
+
+fn stem(height: Height) -> String {
+    format!("{START}/{height:013}")
+}
 
 impl Archive {
     /// The height of the archive's first block in this timeline.
@@ -19,7 +26,7 @@ impl Archive {
 
     /// Records where the archive begins.
     pub(crate) fn begin_at(&self, height: Height) -> Result<()> {
-        self.copies.put(&format!("{START}/{height:013}"), &height).map(drop)
+        self.copies.put(&stem(height), &height).map(drop)
     }
 
     /// Records a lower start for this timeline and its descendants.
@@ -34,7 +41,9 @@ impl Archive {
         let (lowest, recorded) = (self.lowest_held()?, self.first()?);
         match (lowest, recorded) {
             (Some(lowest), None) => {
-                if lowest > Height(1) {
+                // A store may list a new object late, so only a failed read shows that the record is lost.
+                let (name, _) = object(&stem(lowest), &lowest);
+                if lowest > Height(1) && self.read_record::<Height>(&name)?.is_none() {
                     self.raise(&Loss::Start(lowest).alarm())?;
                 }
                 self.begin_at(lowest)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_archive::Reader;
+use kestrel_archive::{Reader, Unusable};
 use kestrel_client::{Client, Error, Profile};
 use kestrel_store::history::StoredBlock;
 use kestrel_types::{Header, Height, RulesSet, codec};
@@ -14,6 +14,8 @@ use crate::output::note;
 
 /// How long to wait after a replica had nothing new, or none answered.
 const PAUSE: Duration = Duration::from_millis(100);
+/// How long to wait after a call to the archive has failed.
+const ARCHIVE_PAUSE: Duration = Duration::from_secs(1);
 
 /// The rows before the cursor are no longer all the ledger's.
 #[derive(Debug, thiserror::Error)]
@@ -45,7 +47,7 @@ pub(super) struct Source {
     pub(super) archive: Vec<String>,
     pub(super) reader: Option<Reader>,
     pub(super) next: Start,
-    /// Whether it waits for a cluster that does not answer.
+    /// Whether it waits for a cluster or an archive that does not answer.
     pub(super) is_patient: bool,
 }
 
@@ -75,7 +77,14 @@ impl Source {
         let wanted = self.next_height();
         let mut blocks = self.of_replicas(wanted)?;
         if let Some(first) = blocks.first().map(|it| it.header.height).filter(|it| *it > wanted) {
-            blocks = self.below_floor(wanted, first)?.unwrap_or(blocks);
+            blocks = match self.below_floor(wanted, first) {
+                Err(error) if self.is_patient && error.is::<Unusable>() => {
+                    note(format_args!("still trying: {error:#}"));
+                    self.runtime.block_on(async { sleep(ARCHIVE_PAUSE).await });
+                    Vec::new()
+                }
+                archived => archived?.unwrap_or(blocks),
+            };
         }
         for StoredBlock { header, .. } in &blocks {
             header.require_rules(RulesSet::KNOWN)?;

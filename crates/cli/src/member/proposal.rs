@@ -34,7 +34,7 @@ pub(super) async fn earlier_funding(
     id: Option<PaymentId>,
     is_issue: bool,
 ) -> Option<(&'static str, String)> {
-    let first = session.client.payment(id?, Freshness::Linearizable);
+    let first = session.client.recorded(id?, None, Freshness::Linearizable);
     let first = session.wait("the funding", first).await.ok()??;
     let is_same_kind = match is_issue {
         true => first.operation.is_issue(),

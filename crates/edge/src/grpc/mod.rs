@@ -122,6 +122,16 @@ impl Grpc {
         }
         response
     }
+
+    /// The reply to a unary call, with all that its metadata says.
+    fn reply<T>(&self, result: Result<T, Problem>) -> Reply<T> {
+        let mut reply = result.map(|it| self.with_token(it)).map_err(Status::from);
+        if self.0.serves_archive() {
+            let metadata = reply.as_mut().map_or_else(Status::metadata_mut, Response::metadata_mut);
+            metadata.insert(kestrel_api::ARCHIVE_HEADER, 1.into());
+        }
+        reply
+    }
 }
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -140,7 +150,7 @@ macro_rules! serve {
         impl $name for Grpc {
             $(async fn $call(&self, request: Request<pb::$request>) -> Reply<pb::$response> {
                 let (key, request) = open(request)?;
-                Ok(self.with_token(self.0.$call(&key, request).await?))
+                self.reply(self.0.$call(&key, request).await)
             })*
             $($rest)*
         }

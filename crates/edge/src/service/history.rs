@@ -87,6 +87,11 @@ impl Service {
         self.gateway.history().earliest() < self.gateway.history().oldest()
     }
 
+    /// Whether it is meant to, so that what it calls too old is in no observer's reach.
+    pub(crate) fn serves_archive(&self) -> bool {
+        self.gateway.history().serves_archive()
+    }
+
     pub(crate) async fn get_request(
         &self,
         key: &MemberKey,
@@ -155,10 +160,7 @@ impl Service {
             return Err(not_found("request"));
         }
         let _turn = self.budgets.of(caller.0).receipts.charge(0).await;
-        let read = move |it: &History| {
-            let (it, _) = it.holding(height)?;
-            Ok((it.block(height)?.executed, it.finality(height)?))
-        };
+        let read = move |it: &History| it.proven_block(height);
         let (block, finality) = self.look_back(key, (height, height), read).await?;
         let found = block.body.requests().nth(index as usize);
         let sees_all = found.is_some_and(|(sender, _)| caller.may_read(sender.member));

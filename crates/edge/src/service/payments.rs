@@ -1,15 +1,19 @@
 //! Finding payments by id or by reference.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_replica::NamedSince;
 use kestrel_store::history::{Feed, FeedEvent, PaymentName, PaymentQuery};
 use kestrel_types::{Height, MemberId, MemberKey, Place, TEXT_BYTES_MAX, Timestamp};
 
-use super::{History, Service, access::View, cursor::place_of, feed, notices, turned_away};
+use super::{
+    History, Service, access::View, cursor::place_of, feed, notices, retryable, turned_away,
+};
 
 const PAGE_PLACES: usize = 100;
+/// Of those, so many may lie below the floor. Each can take a request to a bucket.
+const PAGE_OLD_PLACES: usize = 16;
 
 impl Service {
     pub(crate) async fn find_payments(
@@ -62,7 +66,16 @@ impl Service {
         let (reader, payer) = (key.identity.member, payer.map(MemberId));
         // Where one read of the history stops depends on others' payments, so the reader is never told.
         let mut page = Feed::empty(from);
-        while !cut_if_full(&mut page) && page.more {
+        let (history, mut lost) = (self.gateway.history(), None);
+        while !cut_if_full(&mut page, history.oldest()) && page.more {
+            // Likewise over what the archive has lost.
+            let is_here = |run: &RangeInclusive<Height>| run.contains(&page.next.height);
+            if let Some(run) = history.lost_from_archive().into_iter().find(is_here)
+                && cursor.is_none()
+            {
+                (page.next, lost) = (start_of(run.end().next()), Some(*run.end()));
+                continue;
+            }
             let (reference, next) = (reference.clone(), page.next);
             let part = self.look_back(key, (next.height, height), move |history| {
                 let name = id.map_or(PaymentName::Reference(&reference), PaymentName::Id);
@@ -98,7 +111,15 @@ impl Service {
             && from > wanted
             && wanted.height <= self.gateway.history().ids_gone_through()
             && !self.retains_all_since(reader, since_time_us).await?;
-        if is_truncated && !page.more && page.entries.is_empty() && page.events.is_empty() {
+        let has_none = !page.more && page.entries.is_empty() && page.events.is_empty();
+        if let Some(height) = lost.filter(|_| has_none) {
+            let detail = format!(
+                "there is no such payment in the blocks at hand, but the archive has lost block {height}, so it may \
+                 have been made. If it cannot be that old, give a `since` that says so"
+            );
+            return Err(retryable(ProblemCode::HistoryMissing, detail));
+        }
+        if is_truncated && has_none {
             let detail = format!(
                 "there is no such payment from height {} on, and the history before that is past retention, so \
                  it may have been made. If it cannot be that old, give a `since` that says so",
@@ -112,7 +133,7 @@ impl Service {
             entries: page.entries.into_iter().map(feed::entry).collect(),
             events: page.events.iter().map(feed::event).collect(),
             height: height.0,
-            truncated_before: is_truncated.then_some(from.height.0),
+            truncated_before: lost.map(|it| it.next().0).max(is_truncated.then_some(from.height.0)),
         })
     }
 
@@ -128,12 +149,12 @@ impl Service {
 }
 
 /// Ends a full page just after its last place, whether or not anything follows.
-fn cut_if_full(page: &mut Feed) -> bool {
+fn cut_if_full(page: &mut Feed, floor: Height) -> bool {
     let place_of = |it: &FeedEvent| Place { height: it.height, index: it.event.index };
     let places = page.entries.iter().map(|it| it.place).chain(page.events.iter().map(place_of));
-    let Some(last) = BTreeSet::from_iter(places).into_iter().nth(PAGE_PLACES - 1) else {
-        return false;
-    };
+    let places = Vec::from_iter(BTreeSet::from_iter(places));
+    let last_old = places.get(PAGE_OLD_PLACES - 1).filter(|it| it.height < floor);
+    let Some(&last) = last_old.or(places.get(PAGE_PLACES - 1)) else { return false };
     page.entries.retain(|it| it.place <= last);
     page.events.retain(|it| place_of(it) <= last);
     (page.next, page.more) = (Place { index: last.index + 1, ..last }, true);

@@ -4,10 +4,10 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_api::{Invalid, Problem, pb};
+use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_store::history::{Statement, StatementEntry, StatementQuery, Unavailable};
 use kestrel_types::{
-    AccountId, Balance, Header, Height, MemberKey, Place, TEXT_BYTES_MAX, Timestamp,
+    Account, AccountId, Balance, Header, Height, MemberKey, Place, TEXT_BYTES_MAX, Timestamp,
 };
 
 use super::{History, Service, access::View, cursor::place_of};
@@ -25,16 +25,37 @@ impl Service {
     pub(crate) async fn get_statement(
         &self,
         key: &MemberKey,
-        mut request: pb::GetStatementRequest,
+        request: pb::GetStatementRequest,
     ) -> Result<pb::GetStatementResponse, Problem> {
-        let reference = std::mem::take(&mut request.reference);
         let look = move |view: View<'_>| Ok((view.account(request.account)?, *view.state.header()));
+        let mut floor = self.gateway.history().oldest();
         let mut seen = self.view(key, request.token, look).await;
         // Others may have more of the period than this replica, and the last page may be theirs.
         if request.token.is_some() && seen.as_ref().is_ok_and(|(_, at)| goes_beyond(&request, at)) {
             seen = self.view(key, None, look).await;
         }
-        let (account, header @ Header { height, .. }) = seen?;
+        loop {
+            let (account, header) = seen?;
+            let page = self.statement_at(key, request.clone(), &account, header).await;
+            // The period was cut at this header. If the floor has passed even that, a later one may give a page.
+            let earlier = std::mem::replace(&mut floor, self.gateway.history().oldest());
+            let is_too_old = page.as_ref().is_err_and(|it| it.code == ProblemCode::TooOld);
+            if !is_too_old || floor <= header.height.max(earlier) {
+                return page;
+            }
+            seen = self.view_from(key, Some(floor.0), look).await;
+        }
+    }
+
+    /// A page of the statement of an account, which was so at the block of `header`.
+    async fn statement_at(
+        &self,
+        key: &MemberKey,
+        mut request: pb::GetStatementRequest,
+        account: &Account,
+        header @ Header { height, .. }: Header,
+    ) -> Result<pb::GetStatementResponse, Problem> {
+        let reference = std::mem::take(&mut request.reference);
         if reference.len() > TEXT_BYTES_MAX {
             return Err(Invalid("a `reference` holds at most 64 bytes").into());
         }
@@ -151,6 +172,9 @@ fn period(
     let through = ends.into_iter().flatten().fold(newest, Height::min);
     // A period that ends past retention must fail as too old, and not start at a later balance.
     let earliest = history.earliest().min(through.max(Height(1)));
+    // No page can cross blocks that the archive has lost.
+    let resumed = history.lost_from_archive().into_iter().map(|run| run.end().next());
+    let earliest = resumed.filter(|it| *it <= through).fold(earliest, Height::max);
     Ok((from.unwrap_or(start_of(earliest)), through))
 }
 

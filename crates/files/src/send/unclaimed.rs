@@ -162,8 +162,9 @@ impl Run<'_> {
         references: &[&str],
     ) -> Result<Option<Link>, Error> {
         let links = stream::iter(references).map(async |reference| {
-            let search =
-                PaymentSearch::by_reference(reference).sent_by(self.client.identity().member);
+            let search = PaymentSearch::by_reference(reference)
+                .sent_by(self.client.identity().member)
+                .without_waiting_for_archive();
             match Box::pin(self.client.find_payments(&search, Freshness::Session)).await {
                 // The retained history has none.
                 Err(Error::TooOld) => Ok(None),

@@ -48,7 +48,7 @@ pub(super) struct Shared<D> {
     pub(super) copy_progress: Mutex<CopyProgress>,
     pub(super) presented: Mutex<super::query::presented::Presented>,
     /// Where the blocks are, if this is an outline.
-    pub(super) source: std::sync::OnceLock<std::sync::Arc<dyn super::BlockSource>>,
+    pub(super) source: Option<std::sync::Arc<dyn super::BlockSource>>,
     pub(super) outline: RwLock<super::outline::Attached<D>>,
 }
 
@@ -66,7 +66,7 @@ impl<D> Shared<D> {
             skims: Mutex::default(),
             presented: Mutex::default(),
             floor_date: Mutex::default(),
-            source: Default::default(),
+            source: None,
             outline: RwLock::new(super::outline::Attached::None),
             options,
             live,

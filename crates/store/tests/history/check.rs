@@ -90,7 +90,7 @@ fn time(history: &HistoryReader<SimDisk>, chain: &Chain, time: Timestamp) -> Che
     Ok(())
 }
 
-fn statement(
+pub(crate) fn statement(
     history: &HistoryReader<SimDisk>,
     chain: &Chain,
     account: AccountId,

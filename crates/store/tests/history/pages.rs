@@ -1,7 +1,10 @@
 //! A page ends by the bytes that it has read, however few requests they hold.
 
-use kestrel_store::{HistoryOptions, SimDisk, history::StatementQuery};
-use kestrel_types::{Height, Place};
+use kestrel_store::{
+    HistoryOptions, SimDisk,
+    history::{About, Question, StatementQuery},
+};
+use kestrel_types::{Height, MemberId, PaymentId, Place};
 
 use crate::{filled, model::Chain};
 
@@ -44,4 +47,18 @@ fn a_page_of_a_feed_or_a_statement_reads_a_few_megabytes_and_the_pages_add_up() 
         pages += 1;
     }
     assert!(entries == *expected && pages > 1, "{pages} pages");
+}
+
+#[test]
+fn the_search_for_an_offers_details_ends_at_its_first_notice() {
+    let id = PaymentId::from_name("an offer that is past retention");
+    let (disk, chain) = (SimDisk::new(), Chain::of_notices(id, 1000));
+    let history = filled(&disk, crate::options(1), &chain);
+    // The notices may follow the acceptance, or come before it.
+    for accepted_at in [1, 1000].map(Height) {
+        let question = Question::payment(MemberId(1), id, About::Details(accepted_at));
+        let before = disk.reads();
+        assert_eq!(history.reader().finder().look_up(question, |_| Some(())), Ok(None));
+        assert!(disk.reads() - before < 40, "it took {} reads", disk.reads() - before);
+    }
 }

@@ -383,7 +383,11 @@ impl<T: Copy> Lookups<T> {
     ) {
         let mentions = Mentions::of(block, names);
         slots.retain(|&slot| {
-            let found = self.open[slot].search.question.answer_in(block, &mentions);
+            let search = &mut self.open[slot].search;
+            let found = search.question.answer_in(block, &mentions);
+            if found.is_none() && search.question.is_passed_by(block, &mentions) {
+                search.stop_after_next();
+            }
             found.map(|found| self.answer(finder, slot, Ok(Some(found)), on_answer)).is_none()
         });
     }

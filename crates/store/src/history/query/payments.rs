@@ -7,6 +7,7 @@ use memchr::memmem;
 use super::{
     feed::PageBuilder,
     page::{Feed, FeedQuery},
+    visit::PAGE_COST_MAX,
 };
 use crate::{
     Disk,
@@ -103,18 +104,29 @@ impl<D: Disk> HistoryReader<D> {
 
     /// One page of the places that are about these payments, in the order of the log.
     pub fn find_payments(&self, query: PaymentQuery<'_>) -> Result<Feed, Unavailable> {
+        self.find_payments_through(query, self.newest())
+    }
+
+    /// Likewise, up to the block at this height.
+    pub(super) fn find_payments_through(
+        &self,
+        query: PaymentQuery<'_>,
+        last: Height,
+    ) -> Result<Feed, Unavailable> {
         let PaymentQuery { reader, name, payer, from, with_notices } = query;
         let key = keys_of(&[(payer.unwrap_or_default(), name)])[0];
         let postings = if payer.is_some() { postings_of(key) } else { postings_of_any_payer(key) };
-        let (mut visit, newest) = (self.visit(), self.newest());
+        let mut visit = self.visit();
         let mut page = PageBuilder::new(FeedQuery::new(reader, from, PAGE_TRANSFERS));
         let (mut next, mut scanned) = (from.height.max(Height(1)), 0);
         let wanted = memmem::Finder::new(match &name {
             PaymentName::Id(id) => &id.0[..],
             PaymentName::Reference(text) => text.as_bytes(),
         });
-        while let Some(height) = visit.next_block_with(&postings, next, newest)? {
-            if scanned >= self.shared.options.page_scan_requests_max {
+        while let Some(height) = visit.next_block_with(&postings, next, last)? {
+            let has_fetched_enough =
+                self.shared.source.is_some() && scanned > 0 && visit.page_cost() >= PAGE_COST_MAX;
+            if scanned >= self.shared.options.page_scan_requests_max || has_fetched_enough {
                 return Ok(page.cut(Place { height, index: 0 }));
             }
             let decoded = visit.decoded_for(height, Some(&Interest::Bytes(&wanted)))?;
@@ -154,6 +166,6 @@ impl<D: Disk> HistoryReader<D> {
             }
             (next, scanned) = (height.next(), scanned + decoded.cost());
         }
-        Ok(page.complete(newest))
+        Ok(page.complete(last))
     }
 }

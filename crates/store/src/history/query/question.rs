@@ -178,6 +178,19 @@ impl Question {
         )
     }
 
+    /// Whether no later block can have the answer, if this one has none. An offer comes before its end, its returns and
+    /// its notices, of which there may be any number.
+    pub(super) fn is_passed_by(&self, block: &Decoded, mentions: &Mentions) -> bool {
+        let Self::Payment { payer, id, about: About::Details(accepted_at), .. } = *self else {
+            return false;
+        };
+        let executed = &block.block.executed;
+        let follows_it =
+            |sent: Recorded<'_>| sent.request.operation.earlier_payment() == Some((payer, id));
+        executed.header.height >= accepted_at
+            || mentions.indexes((payer, id)).filter_map(|index| block.at(index)).any(follows_it)
+    }
+
     /// What a block says.
     pub(super) fn answer_in<'a>(
         &self,

@@ -1,6 +1,10 @@
 //! Reads that begin below the floor, in the [outline](crate::history::Outline). A page ends at the floor at the latest.
 
-use kestrel_types::{BusinessDate, ClosedDay, Height, LastClose, Place};
+use std::sync::Arc;
+
+use kestrel_types::{
+    BusinessDate, ClosedDay, Executed, FinalBlock, Finality, Height, LastClose, Place,
+};
 
 use super::{
     page::Feed,
@@ -37,20 +41,52 @@ impl<D: Disk> HistoryReader<D> {
         })
     }
 
-    /// As [`find_payments`](Self::find_payments).
+    /// As [`find_payments`](Self::find_payments). A page also ends before a block that the archive has lost.
     pub fn find_payments_reaching_back(
         &self,
         query: PaymentQuery<'_>,
     ) -> Result<Feed, Unavailable> {
         self.despite_rising_floor(|| {
-            let (history, last) = self.holding(query.from.height.max(Height(1)))?;
-            let mut page = history.find_payments(query)?;
-            if page.next.height > last {
-                page.entries.retain(|it| it.place.height <= last);
-                page.events.retain(|it| it.height <= last);
-                (page.next, page.more) = (start_of(last.next()), true);
+            let from = query.from.height.max(Height(1));
+            let (history, last) = self.holding(from)?;
+            if last == Height(u64::MAX) {
+                return history.find_payments(query);
             }
-            Ok(page)
+            let lost = self.lost_from_archive().into_iter().map(|run| *run.start());
+            let last = lost.filter(|it| *it > from).fold(last, |last, it| last.min(it.previous()));
+            Ok(Feed { more: true, ..history.find_payments_through(query, last)? })
+        })
+    }
+
+    /// A block, and the proof that it is final. The first certificate at or above it may lie beyond the floor.
+    pub fn proven_block(&self, height: Height) -> Result<(Arc<Executed>, Finality), Unavailable> {
+        self.despite_rising_floor(|| {
+            let (history, last) = self.holding(height)?;
+            if last == Height(u64::MAX) {
+                return Ok((history.block(height)?.executed, history.finality(height)?));
+            }
+            let FinalBlock { executed, mut certificate } = history.block(height)?;
+            let (header, mut descendants, mut visit) =
+                (executed.header, Vec::new(), history.visit());
+            for next in (height.0 + 1..=last.0).map(Height) {
+                if certificate.is_some() {
+                    break;
+                }
+                let entry = visit.on_disk(next)?;
+                descendants.push(entry.header);
+                if !entry.is_marked_uncertified() {
+                    certificate = history.shared.whole(entry)?.certificate;
+                }
+            }
+            let certificate = match certificate {
+                Some(certificate) => certificate,
+                None => {
+                    let above = self.finality(last.next())?;
+                    descendants.extend([above.header].into_iter().chain(above.descendants));
+                    above.certificate
+                }
+            };
+            Ok((executed, Finality { header, descendants, certificate }))
         })
     }
 

@@ -153,6 +153,12 @@ impl Search {
         why.into_iter().for_each(|why| self.on_unavailable(height, why));
     }
 
+    /// Takes note that no block above the next can have the answer.
+    pub(super) fn stop_after_next(&mut self) {
+        self.spans.clear();
+        self.candidates.truncate(1);
+    }
+
     fn on_unavailable(&mut self, height: Height, why: &Unavailable) {
         match (why, self.question) {
             (Unavailable::Missing(_), Question::Payment { .. }) => {

@@ -462,7 +462,7 @@ impl<'a, D: Disk> Visit<'a, D> {
         height: Height,
     ) -> Result<StoredBlock, Unavailable> {
         let block = self.shared.whole(self.on_disk(height)?)?;
-        self.blocks_cost += block.size() + self.shared.source.get().map_or(0, |_| FETCH_BYTES);
+        self.blocks_cost += block.size() + self.shared.source.as_ref().map_or(0, |_| FETCH_BYTES);
         Ok(block)
     }
 

@@ -21,8 +21,11 @@ const PROGRESS: &str = "history-reindexed";
 const FORMAT: Format = Format { kind: *b"KSTL-RIX", version: 1 };
 
 impl<D: Disk> History<D> {
-    /// Treats each index that 0.2.0 may have written as if it were damaged.
+    /// Treats each index that 0.2.0 may have written as if it were damaged. That release wrote no outlines.
     pub(in crate::history) fn reindex(&mut self) -> io::Result<()> {
+        if self.shared.source.is_some() {
+            return Ok(());
+        }
         let mut done = FORMAT.read_copy(&self.shared.disk, PROGRESS)?.unwrap_or_default();
         let segments = self.sealed_before_rules_3(done);
         if !segments.is_empty() {

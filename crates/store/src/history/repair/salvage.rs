@@ -26,6 +26,10 @@ impl<D: Disk> History<D> {
         old: Serial,
         is_wanted: impl Fn(&Header) -> bool,
     ) -> io::Result<()> {
+        // An outline has no blocks to index. Its segment becomes a gap, which is filled from the archive.
+        if self.shared.source.is_some() {
+            return self.remove_files(old);
+        }
         let (disk, serial, name) =
             (self.shared.disk.clone(), self.take_serial(), old.blocks_file());
         let bytes = match disk.read(&name) {

@@ -11,6 +11,8 @@ use super::{
     results,
 };
 
+const UNCERTIFIED: &[u8] = &[1];
+
 /// A [`FinalBlock`], with everything that is costly to decode left encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredBlock {
@@ -35,9 +37,16 @@ impl StoredBlock {
         }
     }
 
-    /// What an outline stores in place of a block.
-    pub(in crate::history) fn outlined(header: Header, address: Bytes) -> Self {
-        Self { header, certificate: None, bytes: address, results: Bytes::new() }
+    /// What an outline stores in place of a block. Release 0.4.0 neither writes nor reads the mark in its results.
+    pub(in crate::history) fn outlined(block: &FinalBlock, address: Bytes) -> Self {
+        let results =
+            Bytes::from_static(if block.certificate.is_none() { UNCERTIFIED } else { &[] });
+        Self { header: block.executed.header, certificate: None, bytes: address, results }
+    }
+
+    /// Whether this entry of an outline says that its block has no certificate of its own.
+    pub(in crate::history) fn is_marked_uncertified(&self) -> bool {
+        self.results == UNCERTIFIED
     }
 
     /// The block as it was ordered.

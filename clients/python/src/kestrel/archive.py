@@ -1,0 +1,69 @@
+"""When a read that may reach into the archive has its answer.
+
+A voter knows nothing of the archive, and nor does every observer. So a `too_old`, or an answer that
+stops short, counts only from an observer that has the archive, or once all have given one.
+"""
+
+import uuid
+from dataclasses import dataclass, field
+from typing import Any
+
+import grpc
+from google.protobuf.message import Message
+
+from .grace import Grace
+from .v1 import ledger_pb2, operation_pb2
+
+METHODS = {
+    "Ledger/FindPayments",
+    "Ledger/GetDayStatement",
+    "Ledger/GetReceipt",
+    "Ledger/GetStatement",
+    "Operator/GetTrialBalance",
+}
+# The metadata with which an observer says that it takes the archive into account.
+HEADER = "kestrel-serves-archive"
+# The pause before the observers are asked again.
+PAUSE_S = 0.25
+OBSTACLE = (
+    "the voters no longer retain that history, and an observer that may have it in the archive "
+    "has not answered. Ask again later, or name a later start"
+)
+
+
+def stops_short(request: Any, response: Any) -> bool:
+    """Whether older history may add to this response.
+
+    All else about a payment follows it, so a search by id that has found it needs no more.
+    """
+    if not getattr(response, "truncated_before", 0):
+        return False
+    if not isinstance(response, ledger_pb2.FindPaymentsResponse) or not request.payment_id:
+        return True
+    ids = [it.payment_id for entry in response.entries for it in entry.received]
+    ids += [entry.sent.request.payment_id for entry in response.entries]
+    has_offer = any(it.event.kind == operation_pb2.EVENT_KIND_OFFERED for it in response.events)
+    return not has_offer and str(uuid.UUID(request.payment_id)) not in ids
+
+
+@dataclass
+class Search:
+    """What the observers have said to one such read."""
+
+    request: Message
+    without_archive: set[int] = field(default_factory=set)
+    # Whether the last to answer has the archive.
+    is_final: bool = False
+    # Once no voter is left to ask instead.
+    grace: Grace | None = None
+
+    def passes_over(self, id: int, ended: "grpc._CallFuture[Any]", problem: str | None) -> bool:
+        """Whether this observer's answer stops short only because it has no archive."""
+        is_answer = ended.code() == grpc.StatusCode.OK
+        if not (stops_short(self.request, ended.result()) if is_answer else problem == "too_old"):
+            return False
+        metadata = [*(ended.initial_metadata() or ()), *(ended.trailing_metadata() or ())]
+        self.is_final = any(key == HEADER for key, _ in metadata)
+        if not self.is_final:
+            self.without_archive.add(id)
+        return not self.is_final
