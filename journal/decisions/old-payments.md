@@ -1,6 +1,6 @@
 # Old payments, from the archive
 
-**Status:** current.
+**Status:** partly replaced by [repairing the outline](repairing-the-outline.md).
 
 **Summary:** An observer keeps a second history that has every index and no block, and fetches each block from the archive by its address. A voter takes an old payment's receipt as the evidence for a return.
 

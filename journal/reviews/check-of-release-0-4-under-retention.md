@@ -11,11 +11,14 @@
 
 The faults are described under [bugs](../bugs/README.md). Those that are still open are in the [known issues](../../docs/known-issues.md).
 
-## Leads that were not followed
+## Its leads
 
-- `GET /v1/messages` with no cursor got 410 in 54 of 325 tries of 0.4.0 while the floor rose three times a second.
-- `export --follow --archive` exits with 1 at once if the bucket answers 503.
-- One repeat of a retained pacs.004 got 409. Its name's claim may have lain below the floor.
-- An observer that lags may give the old floor, so that a client which prefers it calls a new id too old.
-- After two recoveries, `export` may name the earlier one's height as the one to delete above.
-- Not tried: a new observer of a restored ledger that indexes the whole archive, a real S3 server, and a connector across a recovery under retention.
+| Lead | Outcome |
+|---|---|
+| `GET /v1/messages` with no cursor got 410 in 54 of 325 tries of 0.4.0 while the floor rose three times a second. | [Fixed](../bugs/retention/floor-passes-a-statements-end.md). |
+| `export --follow --archive` exits with 1 at once if the bucket answers 503. | [Fixed](../bugs/command-line/export-gives-up-on-a-busy-bucket.md). |
+| One repeat of a retained pacs.004 got 409. Its name's claim may have lain below the floor. | Not followed. |
+| An observer that lags may give the old floor, so that a client which prefers it calls a new id too old. | Ruled out by reading. The client learns the floor from a feed with no cursor, which is linearizable at an observer too. |
+| After two recoveries, `export` may name the earlier one's height as the one to delete above. | By reading, it names the highest branch point below the cursor. That is never too low. If it is too high, the next start is refused too, and names the lower one. |
+| A new observer of a restored ledger may index the whole archive. | By reading, it did. Each pass now moves the start of an index that ends before the period. That was not run. |
+| A real S3 server, and a connector across a recovery under retention, were not tried. | Not followed. |

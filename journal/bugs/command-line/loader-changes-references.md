@@ -1,6 +1,6 @@
 # The loader's table has other references than the ledger
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -13,8 +13,12 @@ A phone number gains an apostrophe, and a backslash is doubled. In a LATIN1 data
 
 ## Fix
 
-None yet. It should undo the disarming except for a NUL, state UTF-8, and refuse a database in another encoding.
+The loader undoes the disarming, except for a NUL, which PostgreSQL's text cannot hold. It states UTF-8, and refuses a database that could not hold every reference, before it has made the table.
+
+A true reference can have a line break, and psql ends the data at a line of `\.` even within CSV's quotation marks. A member could then have had the rest run as commands. So the loader now uses COPY's text format, in which no cell has a line break.
+
+**Cost:** rows that an earlier loader stored keep their old form until the table is loaded again, and a database in another encoding must be made anew.
 
 ## Test
 
-[`check/export/test_references.py`](../../../check/export/test_references.py) is expected to fail.
+[`check/export/test_references.py`](../../../check/export/test_references.py) holds. It also loads a thousand references that are drawn from every character that the export escapes.

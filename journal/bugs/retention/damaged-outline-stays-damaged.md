@@ -16,7 +16,7 @@ The indexer also deletes an outline that this build cannot read, since it is onl
 
 ## What was tried or ruled out
 
-Salvaging only the damaged segment would save indexing the rest again, which can take days. It needs a second kind of salvage in the store, and was not built.
+Salvaging only the damaged segment would save indexing the rest again, which can take days. It needs a second kind of salvage in the store, and was [built later](../../decisions/repairing-the-outline.md).
 
 ## Test
 

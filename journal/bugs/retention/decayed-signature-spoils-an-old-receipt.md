@@ -1,6 +1,6 @@
 # One decayed bit in one copy of the archive spoils an old receipt
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,10 @@ An independent test of the operator's tools found it. The bit lies in a block's 
 
 ## Fix
 
-None yet. The block's address should hold a checksum of its bytes.
+The observer verifies the certificate of each block that it fetches, and asks the next copy if that fails. If no copy has it sound, the block counts as having none, and the next certificate above proves it.
+
+A checksum in the block's address was the first plan. It would have left every index of 0.4.0 unprotected, and 0.4.0 could not have read the new addresses after a rollback. Verifying four signatures costs far less than the request to a bucket.
 
 ## Test
 
-[`decayed_signature_in_one_copy_spoils_an_old_receipt`](../../../check/cases/decayed_signature_in_one_copy_spoils_an_old_receipt.py) is expected to fail.
+[`decayed_signature_in_one_copy_spoils_an_old_receipt`](../../../check/cases/decayed_signature_in_one_copy_spoils_an_old_receipt.py) holds, and so does [`observer_starts_beside_a_hung_copy`](../../../check/cases/observer_starts_beside_a_hung_copy.py), in which no copy is sound.

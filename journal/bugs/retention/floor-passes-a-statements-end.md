@@ -1,6 +1,6 @@
 # A statement is too old if the floor passes its newest block
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,10 @@ The start is chosen again after the floor has risen, but the end is not.
 
 ## Fix
 
-None yet. The end should be chosen again too.
+If a statement is too old, and the floor has meanwhile passed the block at which the gateway looked at the account, it looks again at or above the floor, and reads the page anew. A period that the caller has ended below the floor is still too old.
+
+The connector had the same race, which [a check of 0.4.0](../../reviews/check-of-release-0-4-under-retention.md) had met in 54 of 325 tries. A reader with no cursor got 410 if the floor rose before its first page. It now begins again at the new floor, as long as it has been given nothing.
 
 ## Test
 
-None. The floor would have to rise within one read.
+[`floor_passes_the_end_of_a_statement`](../../../check/cases/floor_passes_the_end_of_a_statement.py) and [`floor_passes_a_connectors_first_page`](../../../check/cases/floor_passes_a_connectors_first_page.py) hold the read at the opening of a file until the floor has risen. Both hold, and both fail without the fix.

@@ -1,6 +1,6 @@
 # An observer's index of the archive stops short, and old reads fail
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -20,8 +20,12 @@ All three are in `crates/archive/src/indexer.rs`.
 
 ## Fix
 
-None yet. The index should begin again above a hole, compare headers at the lower of the two ends, and reach the first certificate at or above the floor.
+The outline [may now have gaps](../../decisions/repairing-the-outline.md).
+
+1. The indexer passes over a lost pack, and the blocks on both sides are served.
+2. When the observer enters a timeline, the segments with blocks that it gave up are dropped. So is any that the observer's own block at the floor contradicts. The log says so.
+3. A receipt's proof goes on from the outline into the observer's own history. The outline also marks the blocks that have no certificate, so the proof fetches only the one that has.
 
 ## Test
 
-[`index_that_is_deleted_as_advised_stops_at_the_same_lost_block`](../../../check/cases/index_that_is_deleted_as_advised_stops_at_the_same_lost_block.py), [`index_with_given_up_blocks_is_not_rebuilt_once_the_floor_meets_them`](../../../check/cases/index_with_given_up_blocks_is_not_rebuilt_once_the_floor_meets_them.py) and [`payment_just_below_the_floor_has_no_receipt`](../../../check/cases/payment_just_below_the_floor_has_no_receipt.py) are expected to fail.
+[`index_that_is_deleted_as_advised_stops_at_the_same_lost_block`](../../../check/cases/index_that_is_deleted_as_advised_stops_at_the_same_lost_block.py), [`lost_pack_ends_all_old_reads`](../../../check/cases/lost_pack_ends_all_old_reads.py), [`index_with_given_up_blocks_is_not_rebuilt_once_the_floor_meets_them`](../../../check/cases/index_with_given_up_blocks_is_not_rebuilt_once_the_floor_meets_them.py) and [`payment_just_below_the_floor_has_no_receipt`](../../../check/cases/payment_just_below_the_floor_has_no_receipt.py) hold.

@@ -1,6 +1,6 @@
 # An observer does not start without the disk of its cache
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The directory is created before the indexer's thread starts, and that error is f
 
 ## Fix
 
-None yet. `Indexer::keep` should create it, and try again.
+The indexer's thread creates it, and tries again every five seconds. Old reads fail as retryable meanwhile. The manual now names the unit's `ReadWritePaths`.
 
 ## Test
 
-[`observer_does_not_start_without_the_disk_of_its_cache`](../../../check/cases/observer_does_not_start_without_the_disk_of_its_cache.py) is expected to fail.
+[`observer_does_not_start_without_the_disk_of_its_cache`](../../../check/cases/observer_does_not_start_without_the_disk_of_its_cache.py) holds.

@@ -1,6 +1,6 @@
 # An old payment is called too old while its observer cannot read the archive
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -14,9 +14,14 @@ A copy that hangs makes an observer miss its 8 s, since `Copies::get_part` tries
 
 ## Fix
 
-None yet. After an observer's retryable error or silence, a client should ask again until its deadline.
-A read should ask the next copy after a few hundred milliseconds, and begin with the one that answered last.
+An observer that has the archive says so in its gRPC metadata. For statements, receipts, searches and closed days, both clients take *too old* or a truncated answer only from such an observer, or once every listed observer has given it. Otherwise they ask until the deadline. [The decision](../../decisions/repairing-the-outline.md#who-may-say-too-old) has the options.
+
+A read of a block asks the next copy after 300 ms, and begins with the one that answered last. The indexer probes every copy before a pass, and leaves out one that hangs.
+
+Two more ways to a false *too old* were found by reading, and closed. A receipt was too old at an observer if the floor passed its block during the read. And one page of a search could fetch 100 blocks, which outlasts the client's 8 s at 80 ms each. It now holds at most 16 places from the archive.
+
+**Cost:** while no observer with the archive answers and any listed one is silent, a statement with no start and a search that finds nothing are *not yet known*. Release 0.4.0 answered them from a voter.
 
 ## Test
 
-[`old_read_is_too_old_while_the_archive_cannot_be_read`](../../../check/cases/old_read_is_too_old_while_the_archive_cannot_be_read.py) and [`hung_copy_stops_old_reads_from_the_sound_one`](../../../check/cases/hung_copy_stops_old_reads_from_the_sound_one.py) are expected to fail.
+[`old_read_is_too_old_while_the_archive_cannot_be_read`](../../../check/cases/old_read_is_too_old_while_the_archive_cannot_be_read.py), [`hung_copy_stops_old_reads_from_the_sound_one`](../../../check/cases/hung_copy_stops_old_reads_from_the_sound_one.py), [`too_old_is_final_only_from_the_archive`](../../../check/cases/too_old_is_final_only_from_the_archive.py) and [`observer_starts_beside_a_hung_copy`](../../../check/cases/observer_starts_beside_a_hung_copy.py) hold. The race of the receipt and the bound on a page have no test.

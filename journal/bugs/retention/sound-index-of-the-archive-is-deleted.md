@@ -1,6 +1,6 @@
 # An observer deletes its sound index of the archive
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -20,8 +20,12 @@ Two independent tests of the operator's tools found three ways. The index can ta
 
 ## Fix
 
-None yet. An outline should skip `reindex`, and ignore the damage of segments that it no longer lists. At or above the floor, it should add only a block whose header is the observer's own.
+The outline is now [repaired by segments](../../decisions/repairing-the-outline.md), and deleted whole only if it is another cluster's or another format's.
+
+1. It is never reindexed or salvaged. A segment that would be becomes a gap.
+2. The report of a file that the catalog no longer lists is ignored, as in a replica's own history.
+3. The indexer reads the archive in the observer's timeline, and adds only blocks that a certificate proves final there.
 
 ## Test
 
-[`restart_throws_away_the_index_of_an_upgraded_archive`](../../../check/cases/restart_throws_away_the_index_of_an_upgraded_archive.py), [`read_of_an_expiring_payment_throws_the_whole_index_away`](../../../check/cases/read_of_an_expiring_payment_throws_the_whole_index_away.py) and [`observer_indexes_given_up_blocks_after_a_recovery_and_loses_its_index`](../../../check/cases/observer_indexes_given_up_blocks_after_a_recovery_and_loses_its_index.py) are expected to fail.
+[`restart_throws_away_the_index_of_an_upgraded_archive`](../../../check/cases/restart_throws_away_the_index_of_an_upgraded_archive.py), [`read_of_an_expiring_payment_throws_the_whole_index_away`](../../../check/cases/read_of_an_expiring_payment_throws_the_whole_index_away.py) and [`observer_indexes_given_up_blocks_after_a_recovery_and_loses_its_index`](../../../check/cases/observer_indexes_given_up_blocks_after_a_recovery_and_loses_its_index.py) hold. `crates/store/tests/history/outline.rs` counts the blocks that damage and a recovery cost.

@@ -20,13 +20,16 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The copies that the settings name.
 pub(super) struct Locations(Vec<Probed>);
 
+/// A copy that has answered, and how long that took.
+type Answer = Result<(Location, Duration)>;
+
 struct Probed {
     name: String,
     /// Once it has answered. It is kept for readers even if it fails later.
     location: Option<Location>,
     took: Duration,
     /// The probe that has not been heard from, with its timeout. A copy that hangs holds one thread.
-    probe: Option<(Instant, Receiver<Result<(Location, Duration)>>)>,
+    probe: Option<(Instant, Receiver<Answer>)>,
 }
 
 /// The archive at the start of a pass, in the observer's timeline.
