@@ -54,7 +54,7 @@ So each copy is probed before a pass, with a timeout of 2 s and twice its last a
 | Every listed observer | On a ledger older than `archive_days`, every search and every statement with no start is truncated. All of those would fail whenever one of two observers is down, which is what the second is for. |
 | **An observer that says that it has the archive, or else every listed one** | |
 
-An observer of 0.4.0 does not say so, and counts as one of all.
+An observer of 0.4.0 does not say so, and counts as one of all. Where no observer has the archive, a read that reaches below the floor therefore goes to each of them, up to seven.
 
 The rule must not reach a payment's way. A check of aliases looks up a new id, which is always *too old* to look up once the floor has risen, so a dead observer would have stalled payments. Those lookups, and the connector's, take the first answer as before.
 A search by id that finds the payment itself is whole, since all else about it comes later. So a recent payment can be looked up and returned while every observer is down.

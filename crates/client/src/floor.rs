@@ -76,6 +76,17 @@ impl Client {
         Ok(())
     }
 
+    /// Tells the other archivers that this one's archive holds every block from the floor through `last`. From then on
+    /// no other archiver's key frees a block on its own word, for as long as this key is in force.
+    pub async fn report_archived(&self, last: Height) -> Result<(), Error> {
+        let client = self.identity().archive_reports(self.cluster()).number;
+        match self.submit_next(client, &Operation::archive_report(last)).await {
+            // Nobody waits for the reports of a client that the operator has retired.
+            Ok(_) | Err(Error::Retired) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Sends an operation that may be repeated, under the client's next sequence number.
     async fn submit_next(&self, client: u64, operation: &Operation) -> Result<Outcome, Error> {
         for _ in 0..ATTEMPTS_MAX {

@@ -49,6 +49,12 @@ impl Identity {
         let high = u64::from(u32::from_le_bytes([a, b, c, d])) << 32;
         ClientId { member: self.member, number: 1 << 63 | high | self.floor_client() }
     }
+
+    /// The client under which an archiver with this key [reports](crate::Operation::archive_report) to the others.
+    pub fn archive_reports(self, cluster: ClusterId) -> ClientId {
+        let mark = self.archive_mark(cluster);
+        ClientId { number: mark.number ^ 1 << 62, ..mark }
+    }
 }
 
 /// A member's secret.

@@ -362,6 +362,20 @@ impl Operation {
         Some((height, parent))
     }
 
+    /// An archiver's word that it holds every block from the floor through this one. No floor is as low as zero, so all
+    /// rules refuse the command, and only record it.
+    pub fn archive_report(last: Height) -> Self {
+        let mut parent = Digest::default();
+        parent.0[..8].copy_from_slice(&last.0.to_le_bytes());
+        Self::Admin(Admin::SetFloor { height: Height(0), parent }.into())
+    }
+
+    /// The last block of such a report.
+    pub fn as_archive_report(&self) -> Option<Height> {
+        let (_, parent) = self.floor().filter(|(height, _)| *height == Height(0))?;
+        Some(Height(u64::from_le_bytes(*parent.0.first_chunk()?)))
+    }
+
     /// The transfers that move money between accounts if this operation settles. An acceptance names
     /// none: its payment is in its [event](crate::LedgerEvent).
     #[inline]

@@ -1,6 +1,6 @@
 # K18: The floor takes one archiver's word
 
-**Status:** open.
+**Status:** partly fixed. It is closed where two archivers run, and open where one does.
 
 **Found by:** a review of the stated limits.
 
@@ -8,7 +8,7 @@
 
 **Cause:** No replica can see an archive. [An earlier trial](floor-is-raised-without-proof.md) showed that an honest archiver and a thief send the same messages, so only a second party can tell them apart.
 
-**What was considered:** None of these was built.
+**What was considered at first:** None of these was built then.
 
 | Second party | Why it does not yet close the bug |
 |---|---|
@@ -18,4 +18,6 @@
 
 The first is the one to build. It needs each archiver to report its height in the ledger, and `init` to make two keys for two machines and two stores.
 
-**Test:** `stolen_archivers_key_deletes_history_past_retention.py` is expected to fail.
+**Fix:** The first was built, with reports that need no new rules. [The decision](../../decisions/second-archiver.md) has it, and the trial that demanded a second archiver of every cluster.
+
+**Tests:** `stolen_key_deletes_what_the_second_archiver_lacks.py` holds, and fails without the fix. `stolen_archivers_key_deletes_history_past_retention.py`, whose cluster has one archiver's key, is expected to fail.

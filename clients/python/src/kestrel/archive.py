@@ -51,8 +51,10 @@ class Search:
     """What the observers have said to one such read."""
 
     request: Message
-    without_archive: set[int] = field(default_factory=set)
-    # Whether the last to answer has the archive.
+    observers: int
+    # Those whose answers have stopped short.
+    asked: set[int] = field(default_factory=set)
+    # Whether the last to answer has the archive, or all have answered.
     is_final: bool = False
     # Once no voter is left to ask instead.
     grace: Grace | None = None
@@ -63,7 +65,7 @@ class Search:
         if not (stops_short(self.request, ended.result()) if is_answer else problem == "too_old"):
             return False
         metadata = [*(ended.initial_metadata() or ()), *(ended.trailing_metadata() or ())]
-        self.is_final = any(key == HEADER for key, _ in metadata)
-        if not self.is_final:
-            self.without_archive.add(id)
+        has_archive = any(key == HEADER for key, _ in metadata)
+        self.asked.add(id)
+        self.is_final = has_archive or len(self.asked) >= self.observers
         return not self.is_final

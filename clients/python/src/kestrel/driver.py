@@ -265,35 +265,30 @@ class Driver:
 
         When all that are connected have failed it, it has the route connect to one more.
         """
-        is_old = waits_for_archive and self._observers and method in archive.METHODS
+        has_observers = self._observers and self._observers._route.replicas
+        is_old = waits_for_archive and has_observers and method in archive.METHODS
         read = self._read_back if is_old else self._read
         return shielded(lambda deadline: read(method, request, reply, deadline), deadline_s)
 
     def _read_back(self, method: str, request: Message, reply: type[M], deadline: Deadline) -> M:
         """Makes a read that may reach into the archive, of which a voter knows nothing."""
         assert self._observers
-        search = archive.Search(request)
+        search = archive.Search(request, len(self._observers._route.replicas))
         try:
             response = self._read(method, request, reply, deadline, search)
             if search.is_final or not archive.stops_short(request, response):
                 return response
-            short: M | errors.TooOld = response
-        except errors.TooOld as error:
+        except errors.TooOld:
             if search.is_final:
                 raise
-            short = error
         search.grace = Grace(time.monotonic(), self._observers._recent_grace[method])
-        while len(search.without_archive) < len(self._observers._route.replicas):
-            if self._is_closed or not deadline.left_s():
-                troubles = self._observers._troubles()
-                raise errors.Unknown("; ".join([f"not yet known: {archive.OBSTACLE}", *troubles]))
+        while deadline.left_s() and not self._is_closed:
             time.sleep(min(archive.PAUSE_S, deadline.left_s()))
             found = self._observers._ask_each(method, request, reply, deadline, search)
             if found is not None:
                 return found
-        if isinstance(short, errors.TooOld):
-            raise short
-        return short
+        troubles = self._observers._troubles()
+        raise errors.Unknown("; ".join([f"not yet known: {archive.OBSTACLE}", *troubles]))
 
     def _read(
         self,
@@ -344,7 +339,7 @@ class Driver:
         search: archive.Search | None,
     ) -> M | None:
         """Asks each observer that serves, the nearest first. None leaves the call to the voters."""
-        route, asked = self._route, set(search.without_archive if search else ())
+        route, asked = self._route, set(search.asked if search else ())
 
         def is_known() -> bool:
             return bool(route.gateway) or all(it.trouble != CONNECTING for it in route.replicas)

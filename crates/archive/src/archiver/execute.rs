@@ -8,7 +8,9 @@ use kestrel_store::{history::StoredBlock, snapshot::Anchor};
 use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timeline, Timestamp};
 
 use super::{
-    Session, scrubber,
+    Session,
+    company::{Company, Reports},
+    scrubber,
     source::{Run, fork},
 };
 use crate::{
@@ -37,6 +39,7 @@ pub(super) struct Executed {
     pub(super) floor: Height,
     /// The height of its newest seal.
     pub(super) sealed: Option<Height>,
+    pub(super) company: Company,
 }
 
 impl SnapshotJob {
@@ -74,6 +77,7 @@ pub(super) struct Executor {
     span_base: Height,
     span_began: Timestamp,
     span_bytes: u64,
+    reports: Reports,
 }
 
 impl Executor {
@@ -119,7 +123,7 @@ impl Executor {
         {
             executor.sealed_at = session.source.seal(height)?;
         }
-        session.progress().note_executed(executor.executed());
+        session.progress().note_executed(executor.executed(session));
         Ok(executor)
     }
 
@@ -193,6 +197,7 @@ impl Executor {
 
     fn execute(&mut self, session: &Session<'_>, run: &Run) -> Result<()> {
         self.span_bytes += run.stored.iter().map(|it| it.size() as u64).sum::<u64>();
+        self.reports.note(&run.decoded);
         let Some(ledger) = &mut self.ledger else { return Ok(()) };
         let alarm = match (ledger.replay(&run.decoded)?, run.stored.get(run.decoded.len())) {
             (Ok(()), None) => return Ok(()),
@@ -210,10 +215,12 @@ impl Executor {
     }
 
     /// There is none if the blocks so far have not all been executed, or no seal proves the ledger yet.
-    pub(super) fn executed(&self) -> Option<Executed> {
+    pub(super) fn executed(&self, session: &Session<'_>) -> Option<Executed> {
         let ledger = self.ledger.as_ref().filter(|it| it.final_header().height == self.height)?;
         let (floor, sealed) = (ledger.final_state().globals().floor, sealed_height(ledger));
-        self.is_proven().then_some(Executed { height: self.height, floor, sealed })
+        let company =
+            self.reports.company(&ledger.final_state(), session.source.client().identity());
+        self.is_proven().then_some(Executed { height: self.height, floor, sealed, company })
     }
 
     fn is_proven(&self) -> bool {

@@ -20,6 +20,8 @@ const REVIEW_INTERVALS: u32 = 6;
 const STEP_PACKS_MAX: usize = 256;
 const HELD_BACK: &str = "the replicas keep more than --keep-days or --keep-mib asks for, and by default a week. \
     Set storage.retention_days or storage.retention_mib on each to match";
+const UNREPORTED: &str = "no other archiver has reported that it holds the next blocks. Let one catch up, or revoke \
+    the key of any that is gone for good";
 const LOST_START: &str = "the archive has lost the record of its start";
 
 /// How much history stays on the replicas. A block may go once it is past either bound. With neither,
@@ -44,19 +46,23 @@ impl Retention {
     }
 }
 
-/// A block leaves the replicas only if both of these free it.
+/// A block leaves the replicas only if all of these free it.
 #[derive(Clone, Copy)]
 struct Bounds {
     /// The archiver's own retention, or else that of the replica that it reads from.
     wanted: Retention,
     /// What that replica's gateway allows the archiver's key.
     allowed: Retention,
+    /// The last block that it allows, if other archivers make reports.
+    reported: Option<Height>,
 }
 
 #[derive(Default)]
 pub(super) struct Floor {
     /// The last floor that this session set. The archiver's own ledger shows that a little later.
     raised_to: Height,
+    /// The last block that this session has reported to the other archivers.
+    told: Height,
     /// The packs above `counted_from` and through `counted_through` have this size.
     counted_bytes: u64,
     counted_from: Height,
@@ -106,6 +112,7 @@ impl Floor {
             "the archive has lost its sealed snapshots, and cannot be restored until it has another"
         );
         reach_down_to_floor(session, &report)?;
+        self.tell_company(session, &report)?;
         let bounds = bounds(session)?;
         if bounds.wanted == Retention::default() {
             return Ok(false);
@@ -117,12 +124,9 @@ impl Floor {
             return Ok(false);
         }
         let freed = report.floor.previous();
-        let (packs, is_held_back) =
+        let (packs, obstacle) =
             self.expired(session, bounds, freed, (executed, report.archived_time_us))?;
-        let is_more_due = || {
-            ensure!(!is_held_back, HELD_BACK);
-            Ok(packs.len() == STEP_PACKS_MAX)
-        };
+        let is_more_due = || obstacle.map_or(Ok(packs.len() == STEP_PACKS_MAX), |it| bail!(it));
         let Some(last) = packs.last() else { return is_more_due() };
 
         session.rewrite_lost_records()?;
@@ -144,14 +148,29 @@ impl Floor {
         is_more_due()
     }
 
-    /// The packs above `freed` that are past retention, and whether only the gateway keeps the next.
+    /// Reports how far the archive reaches, if that is news to another archiver, and it has all from the floor on.
+    fn tell_company(&mut self, session: &Session<'_>, report: &Report) -> Result<()> {
+        let Some(executed) = report.executed_height.filter(|it| *it > self.told) else {
+            return Ok(());
+        };
+        if session.progress().company.lock().exists
+            && session.hole() < Some(report.floor)
+            && session.archive.first()?.context(LOST_START)? <= report.floor
+        {
+            RUNTIME.block_on(session.source.client().report_archived(executed))?;
+            self.told = executed;
+        }
+        Ok(())
+    }
+
+    /// The packs above `freed` that are past retention, and why the gateway keeps the next, if only that does.
     fn expired(
         &mut self,
         session: &Session<'_>,
-        Bounds { wanted, allowed }: Bounds,
+        Bounds { wanted, allowed, reported }: Bounds,
         freed: Height,
         (executed, now): (Height, Timestamp),
-    ) -> Result<(Vec<Pack>, bool)> {
+    ) -> Result<(Vec<Pack>, Option<&'static str>)> {
         let mut bytes_above = if wanted.bytes.or(allowed.bytes).is_some() {
             self.count(session, freed, executed)?
         } else {
@@ -167,12 +186,14 @@ impl Floor {
             if !wanted.frees(age, bytes_above) || pack.last.height > executed {
                 break;
             } else if !allowed.frees(age, bytes_above) {
-                return Ok((packs, true));
+                return Ok((packs, Some(HELD_BACK)));
+            } else if reported.is_some_and(|it| it < pack.last.height) {
+                return Ok((packs, Some(UNREPORTED)));
             }
             reached = pack.last.height;
             packs.push(pack);
         }
-        Ok((packs, false))
+        Ok((packs, None))
     }
 
     /// The size of the blocks above `freed`. Each call lists only the packs that are new.
@@ -244,7 +265,8 @@ fn bounds(session: &Session<'_>) -> Result<Bounds> {
     let replicas = Some(Retention::of(settings.days, settings.mib)).filter(is_set);
     let wanted = Some(session.options().retention).filter(is_set).or(replicas).unwrap_or_default();
     let allowed = replicas.unwrap_or(Retention::of(Some(KeyId::ARCHIVER_KEEPS_DAYS), None));
-    Ok(Bounds { wanted, allowed: if client.identity().is_archiver() { allowed } else { wanted } })
+    let allowed = if client.identity().is_archiver() { allowed } else { wanted };
+    Ok(Bounds { wanted, allowed, reported: session.progress().company.lock().holds })
 }
 
 /// Lets the replicas delete the blocks up to this one.

@@ -10,6 +10,7 @@
 //! It keeps nothing but the archive. A *session* finds where that ends, loads its newest snapshot, and runs
 //! these stages until one fails. The next session begins afresh, exactly as after a crash.
 
+mod company;
 mod execute;
 mod floor;
 mod pipeline;

@@ -158,7 +158,10 @@ fn execute<'scope>(
             let (pack, after) = (mem::take(&mut pack), session.progress().archived());
             let thread =
                 scope.spawn(move || session.persist(|| session.archive.write_pack(&pack, after)));
-            if next.send(Write { thread, last, executed: executor.executed(), snapshot }).is_err() {
+            if next
+                .send(Write { thread, last, executed: executor.executed(session), snapshot })
+                .is_err()
+            {
                 return Ok(());
             }
         }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::{encoding::text, metrics::gauge::ConstGauge, registry::Registry};
 use serde::{Deserialize, Serialize};
 
-use super::execute::Executed;
+use super::{company::Company, execute::Executed};
 use crate::{Alarm, RUNTIME, storage::Copies};
 
 /// Even an idle ledger makes a block each minute. `deploy/alerts.yml` has the same figure.
@@ -131,6 +131,8 @@ pub(super) struct Progress {
     pub(super) copies: Arc<Copies>,
     report: Mutex<Report>,
     snapshot_bytes: Mutex<u64>,
+    /// As of the last block that it has executed and stored.
+    pub(super) company: Mutex<Company>,
     /// When a pack was last stored, or else when the archiver started.
     stored_at: Mutex<Instant>,
     /// [`Copies::flaws`], when a scrub showed every location to hold every object, unless one has failed since.
@@ -140,8 +142,15 @@ pub(super) struct Progress {
 impl Progress {
     pub(super) fn new(copies: Arc<Copies>, cluster: ClusterId) -> Self {
         let report = Report { cluster, ..Report::default() }.into();
-        let (snapshot_bytes, flaws_fixed) = Default::default();
-        Self { copies, report, snapshot_bytes, stored_at: Instant::now().into(), flaws_fixed }
+        let (snapshot_bytes, company, flaws_fixed) = Default::default();
+        Self {
+            copies,
+            report,
+            snapshot_bytes,
+            company,
+            stored_at: Instant::now().into(),
+            flaws_fixed,
+        }
     }
 
     pub(super) fn report(&self) -> Report {
@@ -205,6 +214,7 @@ impl Progress {
     }
 
     pub(super) fn note_executed(&self, executed: Option<Executed>) {
+        executed.inspect(|it| *self.company.lock() = it.company);
         let mut report = self.report.lock();
         report.executed_height = executed.map(|it| it.height);
         report.sealed_height = executed.and_then(|it| it.sealed);

@@ -2,15 +2,19 @@
 //!
 //! The command names a header by its hash. An archive of another ledger, or of a timeline that a recovery
 //! has given up, therefore frees nothing here. No replica can see an archive, so an archiver's key, which may be
-//! stolen, frees only what this replica's retention does not keep.
+//! stolen, frees only what this replica's retention does not keep. If other archivers report how far they have come, it
+//! also frees only what one of them holds.
 
 use std::time::Duration;
 
 use kestrel_api::{Invalid, Problem, ProblemCode};
 use kestrel_store::history::Unavailable;
-use kestrel_types::{Batch, Digest, Height, KeyId, MemberId, MemberKey, Timestamp};
+use kestrel_types::{Batch, ClientId, Digest, Height, KeyId, MemberId, MemberKey, Seq, Timestamp};
 
-use super::{History, Service, access::beyond_an_archiver};
+use super::{
+    History, Service,
+    access::{View, beyond_an_archiver},
+};
 
 /// Either of two blocks can show that, so the floor can be set just above blocks that are lost.
 fn is_parent(history: &History, height: Height, hash: Digest) -> Result<bool, Unavailable> {
@@ -40,6 +44,28 @@ fn is_past_retention(
     Ok(Duration::from_micros(now.0.saturating_sub(time.0)).as_secs() / (24 * 60 * 60) >= days)
 }
 
+/// Whether any of these reports reaches the block `last`. One that is past retention reaches no retained block.
+fn is_reported(
+    history: &History,
+    reports: &[(ClientId, Seq)],
+    last: Height,
+) -> Result<bool, Unavailable> {
+    let mut verdict = Ok(false);
+    for &(client, seq) in reports {
+        match history.find(client, seq) {
+            Ok(report)
+                if report.as_ref().and_then(|it| it.operation.as_archive_report())
+                    >= Some(last) =>
+            {
+                return Ok(true);
+            }
+            Ok(_) | Err(Unavailable::Expired { .. }) => {}
+            Err(why) => verdict = Err(why),
+        }
+    }
+    verdict
+}
+
 impl Service {
     /// Fails unless the key may send the batch, and each floor in it names a header of this history.
     pub(super) async fn check_floors(&self, key: &MemberKey, batch: &Batch) -> Result<(), Problem> {
@@ -65,7 +91,35 @@ impl Service {
                               storage.retention_mib keep, or without those, none under a week old";
                 return Err(Problem::new(ProblemCode::Forbidden, detail));
             }
+            if key.identity.is_archiver() && height > self.gateway.history().oldest() {
+                self.require_second_archive(key, last).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Fails if other archivers make reports, and none has reported this block.
+    async fn require_second_archive(&self, key: &MemberKey, last: Height) -> Result<(), Problem> {
+        let own = key.identity;
+        let look = move |view: View<'_>| {
+            let (cluster, others) = (view.state.header().cluster, view.state.other_archivers(own));
+            let reports = others
+                .into_iter()
+                .filter_map(|(it, seq)| Some((it.archive_reports(cluster), seq?)));
+            Ok((Vec::from_iter(reports), view.height()))
+        };
+        let (reports, height) = self.view_for_archive(key, None, look).await?;
+        if reports.is_empty()
+            || self
+                .look_up(key, height, move |history| is_reported(history, &reports, last))
+                .await?
+        {
+            return Ok(());
+        }
+        let detail = format!(
+            "no other archiver has reported that it holds block {last}. Let one catch up, or revoke the key of any \
+             that is gone for good"
+        );
+        Err(Problem::new(ProblemCode::Forbidden, detail))
     }
 }
