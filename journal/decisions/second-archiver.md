@@ -28,4 +28,13 @@ The archiver reads the others' reports from the blocks that it executes, and ask
 
 ## The trial that demanded two
 
-TRIAL
+[`always-two-archivers.patch`](../../experiments/always-two-archivers.patch) has the gateway refuse an archiver's key unless another has reported, even if there is no other.
+
+| Case | With the patch |
+|---|---|
+| `stolen_archivers_key_deletes_history_past_retention.py` | It holds. |
+| `one_member_pushes_out_the_others_history.py`, which runs one honest archiver as the manual says | The archiver exits with 1, and the floor stays at 1. |
+| `archivers_key_raises_the_floor_without_an_archive.py`, whose last step is the very rise that the first case calls a theft, and that the manual allows | That rise is refused. |
+
+So it closes the bug only by ending what a lone archiver is for. Every such cluster's disks would begin to fill at the upgrade, until it had a second machine with a replica's memory and a second store. The two quick ways out are both worse than the bug. One is to give the archiver the operator's key, which moves money. The other is to run both keys on one machine, which a thief takes together.
+It was left out. To take it later, make it a condition of new rules, so that the operator chooses the day, and have `init` write two keys.

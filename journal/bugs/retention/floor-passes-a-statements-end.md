@@ -18,4 +18,4 @@ The connector had the same race, which [a check of 0.4.0](../../reviews/check-of
 
 ## Test
 
-[`floor_passes_the_end_of_a_statement`](../../../check/cases/floor_passes_the_end_of_a_statement.py) and [`floor_passes_a_connectors_first_page`](../../../check/cases/floor_passes_a_connectors_first_page.py) hold the read at the opening of a file until the floor has risen. Both hold, and both fail without the fix.
+[`floor_passes_the_end_of_a_statement`](../../../check/cases/floor_passes_the_end_of_a_statement.py) holds the read at the opening of a file until the floor has risen. [`floor_passes_a_connectors_first_page`](../../../check/cases/floor_passes_a_connectors_first_page.py) reads while the floor rises 40 times. Both hold. Without the fix the first fails, and the second did in two of three runs.

@@ -20,4 +20,4 @@ The first is the one to build. It needs each archiver to report its height in th
 
 **Fix:** The first was built, with reports that need no new rules. [The decision](../../decisions/second-archiver.md) has it, and the trial that demanded a second archiver of every cluster.
 
-**Tests:** `stolen_key_deletes_what_the_second_archiver_lacks.py` holds, and fails without the fix. `stolen_archivers_key_deletes_history_past_retention.py`, whose cluster has one archiver's key, is expected to fail.
+**Tests:** `stolen_key_deletes_what_the_second_archiver_lacks.py` holds. `stolen_archivers_key_deletes_history_past_retention.py`, whose cluster has one archiver's key, is expected to fail.
