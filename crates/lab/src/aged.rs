@@ -49,12 +49,15 @@ impl AgedIndex<'_> {
     pub(crate) fn write(&self, directories: &[PathBuf]) -> Result<()> {
         let Some(first) = directories.first().filter(|_| self.ids > 0) else { return Ok(()) };
         let mut options = HistoryOptions::default();
-        options.id_filter_bytes_max =
-            self.filter_mib.map_or(options.id_filter_bytes_max, |it| it << 20);
+        match self.filter_mib {
+            Some(mib) => options.id_filter_bytes_max = mib << 20,
+            None => options.id_filter_spare_bytes = HistoryOptions::ID_FILTER_SPARE_BYTES_MAX,
+        }
         for directory in directories {
             History::open(RealDisk::new(directory)?, options)?;
         }
-        let own = format!("{}-ids-{}-mib", self.ids, options.id_filter_bytes_max >> 20);
+        let own = format!("{}-ids", self.ids)
+            + &self.filter_mib.map_or(String::new(), |it| format!("-{it}-mib"));
         let source = self.kept_in.map_or(first.clone(), |it| it.join(own));
         let (disk, index) = (RealDisk::new(&source)?, SyntheticIds::new(self.ids, options));
         let is_absent = |number: &u64| disk.open(&index.name(*number)).is_err();

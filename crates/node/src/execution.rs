@@ -39,8 +39,6 @@ pub struct ExecutionWorker {
     last_snapshot: Header,
     /// Whether the last checkpoint that it took begins a seal.
     is_checkpoint_sealed: bool,
-    /// How many requests the log held at that checkpoint.
-    checkpoint_requests: u64,
     /// The floor that the archive worker was last told of.
     floor: Height,
     /// Whether it was told that the ledger has forgotten payment ids.
@@ -70,7 +68,6 @@ impl ExecutionWorker {
     ) -> Self {
         Self {
             last_snapshot: *ledger.final_header(),
-            checkpoint_requests: ledger.final_header().requests_total,
             ledger,
             supported_rules,
             finality,
@@ -139,10 +136,7 @@ impl ExecutionWorker {
             let alive_max = usize::from(is_sealed && !self.is_checkpoint_sealed);
             if (is_due || is_sealed) && self.ledger.checkpoints() <= alive_max {
                 self.is_checkpoint_sealed = is_sealed;
-                self.checkpoint_requests = header.requests_total;
                 jobs.push(SnapshotWork::Save((self.ledger.checkpoint(), finality()).into()));
-            } else if self.schedule.makes_overdue(self.checkpoint_requests, [&parent, header]) {
-                jobs.push(SnapshotWork::Hurry);
             }
         }
         self.note_final(blocks);

@@ -16,6 +16,7 @@
 
 mod archive;
 mod boot;
+mod budget;
 mod divergence;
 mod execution;
 mod fatal;

@@ -6,7 +6,7 @@ use kestrel_replica::{Event, Halt, LogJob, Restored};
 use kestrel_store::{Disk, Log};
 use kestrel_types::{BlockId, Height, Record};
 
-use crate::{Fatal, LogWork, SnapshotWork, Work, Worker, divergence::Reporter};
+use crate::{Fatal, LogWork, SnapshotWork, Work, Worker, budget::Budget, divergence::Reporter};
 
 /// Lazy records get a sync of their own once they come to this much.
 const LAZY_BYTES_MAX: usize = 1 << 20;
@@ -46,6 +46,7 @@ pub struct LogWorker<D: Disk> {
     /// The state that the replica booted to, if the log begins above it. The log is given up only when
     /// something takes its place, so until then it is enough to put the missing snapshot back.
     restart_at: Option<BlockId>,
+    budget: Budget,
 }
 
 impl<D: Disk> LogWorker<D> {
@@ -54,8 +55,9 @@ impl<D: Disk> LogWorker<D> {
         log: Log<D>,
         snapshot: Height,
         restart_at: Option<BlockId>,
+        budget: Budget,
     ) -> Self {
-        Self { reporter, log, snapshot, restart_at }
+        Self { reporter, log, snapshot, restart_at, budget }
     }
 
     fn restart_if_due(&mut self) -> io::Result<()> {
@@ -72,7 +74,7 @@ impl<D: Disk> Worker for LogWorker<D> {
 
     fn run(
         &mut self,
-        _now: Duration,
+        now: Duration,
         jobs: Vec<LogWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
@@ -138,7 +140,7 @@ impl<D: Disk> Worker for LogWorker<D> {
             }
         }
         if awaited.is_some() || self.log.pending_bytes() >= LAZY_BYTES_MAX {
-            self.log.sync()?;
+            self.budget.on_log_sync(now, self.log.timed_sync()?);
         }
         if let Some(id) = awaited {
             out(Work::Replica(Event::Synced(id)));

@@ -5,6 +5,7 @@
 //! reveals a quota, which the free space does not show.
 //!
 //! A disk can also run out of inodes. Once they are scarce, some are held back in the same way, as empty files.
+//! A quota on them is found by trying too.
 
 use std::{io, time::Duration};
 
@@ -51,7 +52,11 @@ pub(crate) struct Space<D: Disk> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Inodes {
-    NotHeld,
+    Untried,
+    /// They were not scarce when they were tried, so none are held.
+    Plenty,
+    /// There are too few to hold any. They are tried again at this time.
+    Lacking(Duration),
     Held,
     /// The file system says that it has none, and creates files all the same.
     Miscounted,
@@ -65,8 +70,9 @@ pub(crate) fn release_ballast(disk: &impl Disk) -> io::Result<()> {
     if names.is_empty() { Ok(()) } else { disk.sync() }
 }
 
+/// Those of the ballast, and as many that are only tried.
 fn file_names() -> impl Iterator<Item = String> {
-    (0..BALLAST_FILES).map(|nth| format!("{BALLAST}-{nth:02}"))
+    (0..2 * BALLAST_FILES).map(|nth| format!("{BALLAST}-{nth:02}"))
 }
 
 impl<D: Disk> Space<D> {
@@ -78,7 +84,7 @@ impl<D: Disk> Space<D> {
             history,
             held_bytes: 0,
             retry_at: Duration::ZERO,
-            inodes: Inodes::NotHeld,
+            inodes: Inodes::Untried,
         }
     }
 
@@ -95,7 +101,7 @@ impl<D: Disk> Space<D> {
         if is_due && !self.grow_to(ballast)? {
             self.retry_at = now + RETRY_INTERVAL;
         }
-        let by_inodes = if ballast > 0 { self.review_inodes(reserve)? } else { Room::Ample };
+        let by_inodes = if ballast > 0 { self.review_inodes(now, reserve)? } else { Room::Ample };
         let above_reserve = (free - self.held_bytes).checked_sub(reserve + 2 * snapshot_bytes);
         let room = match self.held_bytes {
             0 if ballast > 0 => Room::Exhausted,
@@ -107,23 +113,41 @@ impl<D: Disk> Space<D> {
         Ok(room)
     }
 
-    fn review_inodes(&mut self, reserve_bytes: u64) -> io::Result<Room> {
-        let free = self.disk.free_files().filter(|it| *it < SCARCE_FILES);
-        let Some(free) = free else { return Ok(Room::Ample) };
-        if self.inodes == Inodes::NotHeld && (free == 0 || free >= 2 * BALLAST_FILES) {
-            match file_names().try_for_each(|name| self.disk.create(&name).map(drop)) {
-                Ok(()) => self.inodes = if free == 0 { Inodes::Miscounted } else { Inodes::Held },
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                    file_names().try_for_each(|name| self.disk.remove(&name))?;
-                }
-                Err(error) => return Err(error),
-            }
+    fn review_inodes(&mut self, now: Duration, reserve_bytes: u64) -> io::Result<Room> {
+        let scarce = self.disk.free_files().filter(|it| *it < SCARCE_FILES);
+        let is_due = match self.inodes {
+            Inodes::Untried => true,
+            Inodes::Plenty => scarce.is_some(),
+            Inodes::Lacking(retry_at) => now >= retry_at,
+            Inodes::Held | Inodes::Miscounted => false,
+        };
+        if is_due {
+            let is_plenty = scarce.is_none() && self.inodes == Inodes::Untried;
+            let may_fit = scarce.is_none_or(|free| free == 0 || free >= 2 * BALLAST_FILES);
+            self.inodes =
+                match may_fit && self.hold_files(if is_plenty { 0 } else { BALLAST_FILES })? {
+                    false => Inodes::Lacking(now + RETRY_INTERVAL),
+                    true if is_plenty => Inodes::Plenty,
+                    true if scarce == Some(0) => Inodes::Miscounted,
+                    true => Inodes::Held,
+                };
         }
+        let files_min = BALLAST_FILES + reserve_bytes / BYTES_PER_FILE;
         Ok(match self.inodes {
-            Inodes::NotHeld => Room::Exhausted,
-            Inodes::Held if free < BALLAST_FILES + reserve_bytes / BYTES_PER_FILE => Room::Low,
+            Inodes::Lacking(_) => Room::Exhausted,
+            Inodes::Held if scarce.is_some_and(|free| free < files_min) => Room::Low,
             _ => Room::Ample,
         })
+    }
+
+    /// Says whether the disk has inodes for the ballast twice over, and if so keeps this many.
+    fn hold_files(&self, count: u64) -> io::Result<bool> {
+        let fits = match file_names().try_for_each(|name| self.disk.create(&name).map(drop)) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => false,
+            created => created.map(|()| true)?,
+        };
+        let mut unwanted = file_names().skip(if fits { count as usize } else { 0 });
+        unwanted.try_for_each(|name| self.disk.remove(&name)).map(|()| fits)
     }
 
     /// What a snapshot may take of a disk that is nearly full. The rest is left to the log and the history.

@@ -110,8 +110,6 @@ pub enum SnapshotWork {
     Job(SnapshotJob),
     /// Save this state, unless the last is not done with. The history is durable up to it.
     Save(Box<(Checkpoint, Finality)>),
-    /// The ledger has gone far beyond the snapshot that is being saved.
-    Hurry,
     /// A final block has changed the floor or completed a seal.
     Seals(Box<SealProof>),
     /// The snapshots have made them obsolete: durably remove these segments of the log.

@@ -1,7 +1,7 @@
 //! The archive worker: the one writer of the final history.
 //!
 //! Reads wait for [`Event::Archived`], so appending comes first, and all else that could take long
-//! (sealing, filling gaps) is done in slices between appends. Repeats are only passed on to the
+//! (sealing, filling gaps) is done in slices between appends, within the [budget](crate::budget). Repeats are only passed on to the
 //! [`Resolver`], behind the blocks in which it will look for them.
 
 mod backfill;
@@ -22,7 +22,10 @@ pub use self::{
     prober::Prober,
     resolve::{ResolveWork, Resolver},
 };
-use crate::{ArchiveWork, Fatal, SnapshotWork, Work, Worker};
+use crate::{
+    ArchiveWork, Fatal, SnapshotWork, Work, Worker,
+    budget::{Budget, FREED_PER_BYTE, Turns},
+};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
@@ -49,6 +52,11 @@ pub struct ArchiveWorker<D: Disk> {
     lent: Option<Height>,
     /// Jobs for the snapshot worker, and the height that the history must reach for each.
     waiting: Vec<(Height, SnapshotWork)>,
+    /// For scrubbing, sealing, merging and deleting, which take a slice each at a tick.
+    upkeep: Turns,
+    /// For the copy of history and the backlog of the index of ids, which take as many as they are given.
+    bulk: Turns,
+    has_id_work: bool,
 }
 
 impl<D: Disk> ArchiveWorker<D> {
@@ -56,17 +64,47 @@ impl<D: Disk> ArchiveWorker<D> {
     pub fn new(mut history: History<D>, verifier: Arc<dyn Verifier>, snapshot: Height) -> Self {
         history.set_handovers(verifier.handovers());
         let (reader, backfill) = (history.reader(), Backfill::new(verifier, history.options()));
-        let (lent, waiting) = (None, Vec::new());
-        Self { history, reader, backfill, snapshot, start: snapshot, lent, waiting }
+        let (lent, waiting, has_id_work, budget) = (None, Vec::new(), false, Budget::default());
+        let (start, upkeep, bulk) = (snapshot, budget.turns(), budget.turns());
+        Self {
+            history,
+            reader,
+            backfill,
+            snapshot,
+            start,
+            lent,
+            waiting,
+            upkeep,
+            bulk,
+            has_id_work,
+        }
     }
 
-    /// The same worker, in a replica that has started from a later snapshot, which has no seal.
-    pub(crate) fn started_from(self, start: Height) -> Self {
-        Self { start, ..self }
+    /// The same worker in a node that has this budget, and has started from a snapshot that may be later and have no seal.
+    pub(crate) fn in_node(self, start: Height, budget: &Budget) -> Self {
+        Self { start, upkeep: budget.turns(), bulk: budget.turns(), ..self }
     }
 
-    fn trim(&mut self) -> io::Result<bool> {
-        self.history.trim(self.lent.map_or(self.snapshot, |lent| lent.min(self.snapshot)))
+    /// Deletes a segment if one is due, and says what that counts for.
+    fn trim(&mut self) -> io::Result<u64> {
+        let bytes = self.reader.extent().bytes;
+        self.history.trim(self.lent.map_or(self.snapshot, |lent| lent.min(self.snapshot)))?;
+        Ok(bytes.saturating_sub(self.reader.extent().bytes) / FREED_PER_BYTE)
+    }
+
+    fn keep_up(&mut self, now: Duration) -> io::Result<()> {
+        let (has_turn, before) = (now >= self.upkeep.next(), self.history.background_bytes());
+        if has_turn {
+            self.history.scrub(now)?;
+        }
+        self.history.repair()?;
+        self.history.fill_from_tails()?;
+        if has_turn {
+            self.history.seal_slice()?;
+        }
+        let freed = if has_turn || self.reader.is_short_of_room() { self.trim()? } else { 0 };
+        self.upkeep.spend(now, self.history.background_bytes() - before + freed);
+        self.history.finish_filling()
     }
 
     fn handle(
@@ -111,12 +149,7 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.snapshot = self.snapshot.max(height.min(self.start));
             }
             ArchiveJob::Tick(tick) => {
-                self.history.scrub(now)?;
-                self.history.repair()?;
-                self.history.fill_from_tails()?;
-                self.history.seal_slice()?;
-                self.trim()?;
-                self.history.finish_filling()?;
+                self.keep_up(now)?;
                 self.backfill.tick(&self.history, tick.peers, now, out);
             }
         }
@@ -193,10 +226,14 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
             self.history.sync()?;
             out(Work::Snapshot(job));
         }
-        self.backfill.fill(&mut self.history)?;
-
-        let has_id_work = self.history.tend_ids();
-        let request_due = self.backfill.request(&self.history, now, out);
-        Ok((has_id_work || self.backfill.has_arrived()).then_some(now).or(request_due))
+        if now >= self.bulk.next() {
+            let before = self.history.background_bytes();
+            self.backfill.fill(&mut self.history)?;
+            self.has_id_work = self.history.tend_ids();
+            self.bulk.spend(now, self.history.background_bytes() - before);
+        }
+        let bulk_due =
+            (self.has_id_work || self.backfill.has_arrived()).then(|| self.bulk.next().max(now));
+        Ok(bulk_due.into_iter().chain(self.backfill.request(&self.history, now, out)).min())
     }
 }

@@ -43,7 +43,7 @@ use self::{
 };
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
-    divergence::Reporter, snapshots, space::Space,
+    budget::Budget, divergence::Reporter, snapshots, space::Space,
 };
 
 const ANY_BLOCK: BlockId = BlockId { term: Term(u64::MAX), height: Height(u64::MAX) };
@@ -141,15 +141,17 @@ pub fn boot<D: Disk>(
     let save = save.filter(|_| room != Room::Exhausted);
     let genesis = if store.kept().next().is_none() { start.height } else { Height(0) };
     let needed_above = store.sealed_height().unwrap_or(genesis).min(start.height);
-    let first = snapshots::Start { genesis, save, seals: execution.seal_proof() };
+    let (budget, restart_at) = (Budget::default(), is_cut_off.then_some(start.id()));
+    let first =
+        snapshots::Start { genesis, save, seals: execution.seal_proof(), budget: budget.clone() };
     Ok(Node {
         replica,
-        log: LogWorker::new(reporter, log, start.height, is_cut_off.then_some(start.id())),
+        log: LogWorker::new(reporter, log, start.height, restart_at, budget.clone()),
         execution,
         resolver: Resolver::new(reader.clone()),
         history: reader,
         archive: ArchiveWorker::new(history, verifier.clone(), needed_above)
-            .started_from(start.height),
+            .in_node(start.height, &budget),
         snapshot_reader: store.reader(),
         snapshots: SnapshotWorker::new(store, (space, room), verifier, rules, &options, first)?,
     })

@@ -34,8 +34,8 @@ pub(super) const STALLS_MAX: u32 = 4;
 pub(super) const SURVEYS: u32 = 4;
 /// A replica that is fetching does not vote, so it writes this many slices between two syncs.
 const SLICES_PER_SYNC: usize = 64;
-/// Peers that are still writing a snapshot are given this many times what that should take.
-const WRITINGS_MAX: u32 = 6;
+/// Peers that are still writing a snapshot are given this many times the most that it should take.
+const WRITINGS_MAX: u32 = 2;
 
 /// One attempt, from the replica's request to its answer.
 pub(super) struct Fetch<D: Disk> {

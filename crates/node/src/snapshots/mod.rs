@@ -1,7 +1,7 @@
 //! The snapshot worker: saves this replica's snapshots, lends them to peers, and fetches theirs.
 //!
-//! All of it shares a disk with the log, whose syncs are urgent. So it goes a slice at a time, at a set pace,
-//! unless a peer waits or the ledger changes so fast that pauses would cost memory or a long replay.
+//! All of it shares a disk with the log, whose syncs are urgent. So snapshots are saved, and old files freed, within
+//! the [budget](crate::budget).
 //! The worker also watches the free space on the disk.
 
 mod download;
@@ -37,22 +37,22 @@ pub(crate) use store::SnapshotStore;
 
 use crate::{
     ArchiveWork, ExecutionWork, Fatal, LogWork, Options, SnapshotWork, Staged, Work, Worker,
+    budget::{Budget, Turns},
     space::Space,
 };
 
-/// An urgent snapshot is written in slices this many times as large.
-const URGENT_SLICES: usize = 8;
 /// After a snapshot did not fit, no seal is asked for in this time. Each costs every replica a sweep.
 const NO_ROOM_PAUSE: Duration = Duration::from_secs(60);
 
 /// The pace of the [`SnapshotWorker`].
 #[derive(Clone, Copy, Debug)]
 pub struct SnapshotOptions {
-    /// How fast a replica writes its own snapshots.
+    /// The most that a replica writes of its own snapshots while it is on schedule. Only the simulator sets a limit, to
+    /// make its tiny snapshots last.
     pub bytes_per_second: u64,
-    /// It goes faster if one would take longer than this, for a restart must replay that time too.
+    /// A snapshot takes no longer than this however busy the disk is, for a restart must replay that time too.
     pub writing_max: Duration,
-    /// How much is written between two syncs. A sync of the log may have to wait behind this much.
+    /// How much is written between two syncs on a busy disk. A sync of the log may have to wait behind this much.
     pub slice_bytes: usize,
     /// How much a fetch asks of one peer at once.
     pub window_bytes: usize,
@@ -63,8 +63,8 @@ pub struct SnapshotOptions {
 impl Default for SnapshotOptions {
     fn default() -> Self {
         Self {
-            bytes_per_second: 16 << 20,
-            writing_max: Duration::from_secs(20),
+            bytes_per_second: u64::MAX,
+            writing_max: Duration::from_secs(60),
             slice_bytes: 256 << 10,
             window_bytes: 4 << 20,
             timeout: Duration::from_secs(1),
@@ -82,8 +82,7 @@ pub struct SnapshotWorker<D: Disk> {
     store: SnapshotStore<D>,
     peers: Vec<Route>,
     saving: Option<Saving<D>>,
-    /// That does not go on before this time.
-    rest_until: Duration,
+    turns: Turns,
     shredder: Shredder<D::File>,
     space: Space<D>,
     /// What was last reported as [`Event::Room`].
@@ -107,6 +106,7 @@ pub(crate) struct Start {
     pub(crate) save: Option<(Checkpoint, Finality)>,
     /// The globals at its end.
     pub(crate) seals: Option<SealProof>,
+    pub(crate) budget: Budget,
 }
 
 impl<D: Disk> SnapshotWorker<D> {
@@ -116,7 +116,7 @@ impl<D: Disk> SnapshotWorker<D> {
         verifier: Arc<dyn Verifier>,
         supported_rules: RulesSet,
         options: &Options,
-        Start { genesis, save, seals }: Start,
+        Start { genesis, save, seals, budget }: Start,
     ) -> Result<Self, Fatal> {
         let mut worker = Self {
             options: options.snapshots,
@@ -126,10 +126,10 @@ impl<D: Disk> SnapshotWorker<D> {
             store,
             peers: Vec::new(),
             saving: None,
-            rest_until: Duration::ZERO,
+            turns: budget.turns(),
             space,
             room,
-            shredder: Shredder::new(),
+            shredder: Shredder::new(budget.turns()),
             lent: None,
             seals: Seals::default(),
             genesis,
@@ -169,20 +169,28 @@ impl<D: Disk> SnapshotWorker<D> {
         self.shredder.take(file)
     }
 
-    /// Saves one slice, and returns how long to rest after it.
-    fn toil(&mut self, now: Duration, out: &mut dyn FnMut(Work)) -> Result<Duration, Fatal> {
+    /// When the snapshot that is being saved gets its next slice. The log is freed only once it is whole.
+    fn slice_due(&mut self, now: Duration) -> Option<Duration> {
+        let behind_at = self.saving.as_mut()?.behind_at(now, self.options.writing_max);
+        Some(if self.room == Room::Ample { behind_at.min(self.turns.next()) } else { now })
+    }
+
+    /// Saves one slice.
+    fn toil(&mut self, now: Duration, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
         // Its parent may have been found damaged, or been superseded by a fetch.
         let is_orphan =
             |it: &mut Saving<D>| it.parent.as_ref().is_some_and(|it| !self.store.holds(it));
         self.saving.take_if(is_orphan).map(|saving| saving.draft.abandon()).transpose()?;
-        let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
-        let is_urgent = saving.is_urgent;
-        let slices = if is_urgent { URGENT_SLICES } else { 1 };
-        let written = saving.write_slice(self.options.slice_bytes.saturating_mul(slices));
+        let Some(saving) = &mut self.saving else { return Ok(()) };
+        let slice_bytes = self.options.slice_bytes.saturating_mul(self.turns.slice_scale());
+        let written = saving.write_slice(slice_bytes);
         if written.as_ref().is_err_and(|it| self.is_out_of_room(it)) {
-            return self.give_up(now).map(|()| Duration::ZERO);
+            return self.give_up(now);
         }
-        let (bytes, share) = written?;
+        let bytes = written? as u64;
+        self.turns.spend(now, bytes);
+        let pause = Duration::from_micros(bytes * 1_000_000 / self.options.bytes_per_second);
+        self.turns.rest_until(now + pause);
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let height = saving.height();
             self.store.add(height, saving.draft, saving.parent.as_deref())?;
@@ -192,10 +200,7 @@ impl<D: Disk> SnapshotWorker<D> {
             tracing::info!(%height, "saved a snapshot");
             out(Work::Log(LogWork::Compact(height)));
         }
-        if is_urgent {
-            return Ok(Duration::ZERO);
-        }
-        Ok(self.pause_after(bytes).min(self.options.writing_max.mul_f64(share)))
+        Ok(())
     }
 
     /// A floor and a backup each bring a snapshot, on all replicas at once, and they are how full disks are freed. So
@@ -210,10 +215,6 @@ impl<D: Disk> SnapshotWorker<D> {
         self.store.disk().sync()?;
         self.seals.postpone(now + NO_ROOM_PAUSE);
         Ok(())
-    }
-
-    fn pause_after(&self, bytes: usize) -> Duration {
-        Duration::from_micros(bytes as u64 * 1_000_000 / self.options.bytes_per_second)
     }
 
     fn receive(
@@ -277,7 +278,7 @@ impl<D: Disk> SnapshotWorker<D> {
         let is_writing = self.writing_sealed().is_some();
         match kind {
             Kind::Fresh(fresh_above) if best.is_none() => {
-                self.saving.iter_mut().for_each(|saving| saving.is_urgent |= is_writing);
+                self.saving.iter_mut().for_each(|saving| saving.is_awaited |= is_writing);
                 self.want_sealed(above.max(fresh_above), now, out);
             }
             Kind::ProofOnly if proof.is_none() => {
@@ -374,7 +375,6 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     Err(Fatal::Disk(error)) if self.is_out_of_room(&error) => self.give_up(now)?,
                     saved => saved?,
                 },
-                SnapshotWork::Hurry => self.saving.iter_mut().for_each(|it| it.is_urgent = true),
                 SnapshotWork::Seals(proof) => {
                     self.seals.learn(*proof, self.writing_sealed());
                     self.certify(out)?;
@@ -394,8 +394,8 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         if mem::replace(&mut self.lent, lent) != lent {
             out(Work::Archive(ArchiveWork::SnapshotLent(lent)));
         }
-        if now >= self.rest_until {
-            self.rest_until = now + self.toil(now, out)?;
+        if self.slice_due(now).is_some_and(|due| now >= due) {
+            self.toil(now, out)?;
         }
         self.certify(out)?;
         let wanted = self.seals.needed_by_floor();
@@ -404,7 +404,8 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         }
         // Once it has read its draft, a fetch needs no timer: the replica's ticks drive it.
         let fetch_due = self.fetch.as_ref().is_some_and(Fetch::is_recovering).then_some(now);
-        let saving_due = self.saving.is_some().then_some(self.rest_until);
-        Ok([fetch_due, saving_due, self.shredder.work(now)?].into_iter().flatten().min())
+        let freeing_due = self.shredder.work(now, self.room != Room::Ample)?;
+        let due = [fetch_due, self.slice_due(now), freeing_due].into_iter().flatten().min();
+        Ok(due.map(|it| it.max(now)))
     }
 }

@@ -42,17 +42,6 @@ impl Schedule {
         Self { requests: u64::MAX, blocks, period: Duration::ZERO }
     }
 
-    /// Whether `header` is the first to lie two milestones' requests above a snapshot, which had so many in
-    /// all. If that is still being written, it must hurry, or a restart would have much to replay.
-    pub(crate) fn makes_overdue(
-        &self,
-        requests_total: u64,
-        [parent, header]: [&Header; 2],
-    ) -> bool {
-        let limit = requests_total.saturating_add(self.requests.saturating_mul(2));
-        parent.requests_total < limit && limit <= header.requests_total
-    }
-
     /// Under a heavy load a snapshot rewrites most of the state, and would take more of the disk than the log and the
     /// history together. So it waits for about as many requests as the state has `rows`, and costs each one row.
     fn is_too_costly(&self, [last, header]: [&Header; 2], rows: u64) -> bool {

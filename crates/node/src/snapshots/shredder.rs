@@ -7,21 +7,22 @@ use std::{collections::VecDeque, io, time::Duration};
 
 use kestrel_store::File;
 
-/// What one step frees,
+use crate::budget::{FREED_PER_BYTE, Turns};
+
+/// What one step frees on a busy disk,
 const STEP_BYTES_MIN: u64 = 512 << 10;
 /// unless that would leave more steps than this: freeing must keep up with any load.
 const STEPS_MAX: u64 = 256;
-const PAUSE: Duration = Duration::from_millis(20);
 
 pub(super) struct Shredder<F> {
     /// With the size that each has left.
     files: VecDeque<(F, u64)>,
-    rest_until: Duration,
+    turns: Turns,
 }
 
 impl<F: File> Shredder<F> {
-    pub(super) fn new() -> Self {
-        Self { files: VecDeque::new(), rest_until: Duration::ZERO }
+    pub(super) fn new(turns: Turns) -> Self {
+        Self { files: VecDeque::new(), turns }
     }
 
     /// Takes a file whose name is durably gone. One that has another name is somebody's copy.
@@ -33,11 +34,14 @@ impl<F: File> Shredder<F> {
         Ok(())
     }
 
-    /// Takes a step if one is due, and says when the next is.
-    pub(super) fn work(&mut self, now: Duration) -> io::Result<Option<Duration>> {
-        if now >= self.rest_until {
+    /// Takes a step if it is its turn or the disk is short of room, and says when the next is due.
+    pub(super) fn work(&mut self, now: Duration, is_short: bool) -> io::Result<Option<Duration>> {
+        let due = |turns: &Turns| if is_short { now } else { turns.next() };
+        if now >= due(&self.turns) {
             let backlog_bytes: u64 = self.files.iter().map(|(_, bytes)| bytes).sum();
-            let mut step_bytes = STEP_BYTES_MIN.max(backlog_bytes / STEPS_MAX);
+            let usual_bytes = STEP_BYTES_MIN * self.turns.slice_scale() as u64;
+            let mut step_bytes = usual_bytes.max(backlog_bytes / STEPS_MAX);
+            self.turns.spend(now, step_bytes.min(backlog_bytes) / FREED_PER_BYTE);
             while let Some((_, bytes)) = self.files.pop_front_if(|(_, bytes)| *bytes <= step_bytes)
             {
                 step_bytes -= bytes;
@@ -46,9 +50,8 @@ impl<F: File> Shredder<F> {
                 *bytes -= step_bytes;
                 file.resize(*bytes)?;
             }
-            self.rest_until = now + PAUSE;
         }
-        Ok((!self.files.is_empty()).then_some(self.rest_until))
+        Ok((!self.files.is_empty()).then(|| due(&self.turns)))
     }
 }
 
@@ -61,7 +64,8 @@ mod tests {
     #[test]
     fn a_file_goes_in_steps_and_a_linked_copy_stays_whole() {
         let directory = tempfile::tempdir().unwrap();
-        let (disk, mut shredder) = (RealDisk::new(directory.path()).unwrap(), Shredder::new());
+        let disk = RealDisk::new(directory.path()).unwrap();
+        let mut shredder = Shredder::new(crate::budget::Budget::default().turns());
         let [_, spy] = ["linked", "lone"].map(|name| {
             disk.create(name).unwrap().resize(3 * STEP_BYTES_MIN).unwrap();
             disk.open(name).unwrap()
@@ -72,11 +76,12 @@ mod tests {
             disk.remove(name).unwrap();
             shredder.take(file).unwrap();
         }
-        for (now, due, steps_left) in [(PAUSE, 2, 2), (PAUSE * 3 / 2, 2, 2), (PAUSE * 2, 3, 1)] {
-            assert_eq!(shredder.work(now).unwrap(), Some(PAUSE * due));
-            assert_eq!(spy.size().unwrap(), steps_left * STEP_BYTES_MIN);
-        }
-        assert_eq!(shredder.work(PAUSE * 3).unwrap(), None);
+        let second = shredder.work(Duration::ZERO, false).unwrap().unwrap();
+        assert_eq!(shredder.work(second / 2, false).unwrap(), Some(second));
+        assert_eq!(spy.size().unwrap(), 2 * STEP_BYTES_MIN);
+        assert_eq!(shredder.work(second, false).unwrap(), Some(2 * second));
+        assert_eq!(spy.size().unwrap(), STEP_BYTES_MIN);
+        assert_eq!(shredder.work(second, true).unwrap(), None, "a short disk does not wait");
         assert_eq!(disk.open("copy").unwrap().size().unwrap(), 3 * STEP_BYTES_MIN);
     }
 }

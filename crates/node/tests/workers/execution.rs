@@ -78,24 +78,3 @@ fn blocks_become_final_without_waiting_for_the_backlog_behind_them() {
     assert_eq!(run(&mut rig, 40, vec![ExecutionWork::Job(finalize)]).0, [header(4)]);
     assert_eq!(*rig.node.execution.final_state().header(), header(3));
 }
-
-#[test]
-fn a_snapshot_is_written_without_pauses_once_the_ledger_is_far_beyond_it() {
-    for (requests, is_paced) in [(1000, true), (1, false)] {
-        let mut host = Host::new(0);
-        host.options.schedule.requests = requests;
-        let (mut rig, mut saving) = (host.boot(), Vec::new());
-        let mut jobs = Vec::from_iter((1..=12).map(|height| execute(2, height)));
-        jobs.push(ExecutionWork::Job(ExecutionJob::Finalize(
-            (1..=12).map(chain).cloned().collect(),
-        )));
-        let out = &mut |work| {
-            if let Work::Archive(ArchiveWork::SyncThen(_, job)) = work {
-                saving.push(job);
-            }
-        };
-        rig.node.execution.run(Duration::ZERO, jobs, out).unwrap();
-        let again = rig.node.snapshots.run(Duration::ZERO, saving, &mut drop).unwrap();
-        assert_eq!(again > Some(Duration::ZERO), is_paced);
-    }
-}

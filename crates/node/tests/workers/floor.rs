@@ -172,6 +172,25 @@ fn a_replica_starts_again_and_again_wherever_its_disk_or_its_quota_filled() {
 }
 
 #[test]
+fn a_replica_that_has_reached_a_quota_on_inodes_starts_again_and_says_so_until_that_is_raised() {
+    for (segment_blocks_max, spare) in
+        [4, 20].into_iter().flat_map(|it| (0..4).map(move |n| (it, n)))
+    {
+        let (host, mut rig) = host(segment_blocks_max);
+        host.disk.limit_files(Some(host.disk.list().unwrap().len() + spare));
+        rig.settle(79..=99).unwrap_err();
+        for _ in 0..5 {
+            rig = host.boot();
+            assert_eq!(rig.status().storage.room, Room::Exhausted, "{segment_blocks_max} {spare}");
+        }
+        host.disk.limit_files(None);
+        tick(&mut rig).unwrap();
+        assert_eq!(last_room(&rig), Some(Room::Ample));
+        assert_eq!(host.files("ballast-").len(), 32);
+    }
+}
+
+#[test]
 fn the_replica_is_told_when_room_runs_low_and_when_it_is_back() {
     let (host, mut rig) = host(8);
     host.disk.limit_capacity(host.disk.used_bytes() + 100_000);

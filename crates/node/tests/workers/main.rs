@@ -3,6 +3,7 @@
 mod archive;
 mod backlogs;
 mod boot;
+mod budget;
 mod builds;
 mod excerpts;
 mod execution;

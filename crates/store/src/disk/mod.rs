@@ -10,7 +10,7 @@ mod real;
 mod sim;
 mod volume;
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, time::Duration};
 
 pub use real::{RealDisk, RealFile};
 pub use sim::{SimDisk, SimFile};
@@ -116,6 +116,9 @@ pub trait File: Send + Sync + 'static {
 
     /// Makes its bytes and its length durable. After a failure nothing is known of either.
     fn sync(&self) -> io::Result<()>;
+
+    /// As [`File::sync`], and says how long it took.
+    fn timed_sync(&self) -> io::Result<Duration>;
 
     /// Starts these bytes on their way to the disk, so that a later sync has less to wait for. It
     /// promises nothing.

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -241,6 +242,12 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(cannot("sync", &self.path))
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "the simulator has no real disk")]
+    fn timed_sync(&self) -> io::Result<Duration> {
+        let began = Instant::now();
+        self.sync().map(|()| began.elapsed())
     }
 
     #[cfg(target_os = "linux")]

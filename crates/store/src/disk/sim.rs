@@ -3,7 +3,7 @@
 //! It is as harsh as the contract of [`Disk`] allows: of what was not synced, power loss keeps any
 //! sectors and any changes of name, whatever their order. Equal seeds give equal damage.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
@@ -44,9 +44,11 @@ struct State {
     capacity_bytes: Option<u64>,
     /// Whether the free space does not show that capacity.
     is_quota: bool,
+    files_max: Option<usize>,
     /// The read that fails, counted as `reads` does.
     failing_read: Option<u64>,
     prefetches: u64,
+    sync_time: Duration,
 }
 
 /// A creation, a renaming or a removal.
@@ -178,6 +180,16 @@ impl SimDisk {
     /// An empty directory.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Sets or lifts a quota on the number of files, which no count shows.
+    pub fn limit_files(&self, files_max: Option<usize>) {
+        self.0.lock().files_max = files_max;
+    }
+
+    /// Has each sync say that it took this long.
+    pub fn set_sync_time(&self, time: Duration) {
+        self.0.lock().sync_time = time;
     }
 
     /// A separate disk that durably holds what a reader of this one sees now.
@@ -335,7 +347,14 @@ impl Disk for SimDisk {
     type File = SimFile;
 
     fn create(&self, name: &str) -> io::Result<SimFile> {
-        self.0.lock().relink(Inode::default(), None, Some(name))?;
+        let mut state = self.0.lock();
+        if state.files_max.is_some_and(|it| state.names.len() >= it)
+            && !state.names.contains_key(name)
+        {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        state.relink(Inode::default(), None, Some(name))?;
+        drop(state);
         self.open(name)
     }
 
@@ -468,6 +487,10 @@ impl File for SimFile {
         }
         contents.unsynced.drain(..).for_each(|change| change.apply(&mut contents.durable));
         Ok(())
+    }
+
+    fn timed_sync(&self) -> io::Result<Duration> {
+        self.sync().map(|()| self.disk.0.lock().sync_time)
     }
 }
 

@@ -48,7 +48,12 @@ impl<D: Disk> History<D> {
         }
         let Some((level, mut merge)) = self.merges.running.pop_first() else { return Ok(false) };
         let (serial, salt) = (merge.serial, self.manifest.owner.salt);
-        match merge.write_slice() {
+        let (before, outcome) = (merge.written_bytes(), merge.write_slice());
+        let bytes = merge.written_bytes() - before;
+        self.written_index_bytes += bytes as i64;
+        // It has read about as much.
+        self.background_bytes += bytes;
+        match outcome {
             Ok(false) => _ = self.merges.running.insert(level, merge),
             Ok(true) => match merge.publish(&self.shared.disk, salt) {
                 Ok((skip, bytes)) => {

@@ -94,12 +94,19 @@ pub struct HistoryOptions {
     /// The most memory for the filters of payment ids. With less than 2.5 bytes for each retained id, more new ids
     /// cost a read.
     pub id_filter_bytes_max: usize,
+    /// They may take this much more, but only to keep half a byte for each id.
+    pub id_filter_spare_bytes: usize,
     /// A slice of the index of payment ids is split once it has more entries. Up to half as many need no file.
     pub id_slice_entries: usize,
     /// How many segments and skip indexes a [volume](crate::Volume) takes, up to 1,000. As many come before the first.
     pub volume_files: u64,
     /// How many threads opening may use.
     pub open_threads: usize,
+}
+
+impl HistoryOptions {
+    /// What five days of the daily peak need. A start reads all the filters, so they get no more unless that is set.
+    pub const ID_FILTER_SPARE_BYTES_MAX: usize = 2 << 30;
 }
 
 impl Default for HistoryOptions {
@@ -115,6 +122,7 @@ impl Default for HistoryOptions {
             copy_bytes_per_second: 62_500_000,
             scrub_bytes_per_second: 16 << 20,
             id_filter_bytes_max: 1 << 30,
+            id_filter_spare_bytes: 0,
             id_slice_entries: 2 << 20,
             volume_files: crate::Volume::NUMBERS,
             open_threads: 1,

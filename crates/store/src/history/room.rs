@@ -34,4 +34,9 @@ impl<D: Disk> HistoryReader<D> {
     pub fn report_room(&self, bytes: u64) {
         self.shared.room.0.store(bytes, Ordering::Relaxed);
     }
+
+    /// Whether the last report left no room.
+    pub fn is_short_of_room(&self) -> bool {
+        self.shared.room.bytes() == 0
+    }
 }

@@ -14,7 +14,7 @@ mod segment;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, time::Duration};
 
 use boot_marker::BootMarker;
 pub use contents::{LogContents, Logged};
@@ -342,8 +342,13 @@ impl<D: Disk> Log<D> {
 
     /// Makes all that was appended durable and then, if the disk is trusted, tells the boot marker.
     pub fn sync(&mut self) -> io::Result<()> {
+        self.timed_sync().map(drop)
+    }
+
+    /// Likewise, and says how long the disk took over the write itself.
+    pub fn timed_sync(&mut self) -> io::Result<Duration> {
         if self.pending.is_empty() {
-            return Ok(());
+            return Ok(Duration::ZERO);
         }
         if let Some(timeline) = self.entered.take() {
             let bytes = TIMELINE_FORMAT.encode(&(self.life.owner, timeline));
@@ -358,14 +363,14 @@ impl<D: Disk> Log<D> {
         let stride_bytes = self.options.segment_bytes / STRIDES_A_SEGMENT;
         segment.write(&self.file, self.carried.writes, &self.pending, stride_bytes)?;
         self.pending.clear();
-        self.file.sync()?;
+        let took = self.file.timed_sync()?;
         if segment.bytes >= self.options.segment_bytes {
             let (segment, file) =
                 Segment::create(&self.disk, &Head::new(&self.life, &self.carried))?;
             self.segments.push_back(segment);
             self.file = file;
         }
-        self.boot_marker.update(self.mark())
+        self.boot_marker.update(self.mark()).map(|()| took)
     }
 
     /// Syncs, declares the disk current, and keeps a boot marker from now on.

@@ -77,6 +77,13 @@ impl Layout {
         key.0 | height.0 >> self.span_log & SPAN_MASK
     }
 
+    /// Whether the entry has any [span](Self::spans) among these heights.
+    #[inline]
+    pub(super) fn can_stand_for(self, entry: u64, heights: &RangeInclusive<u64>) -> bool {
+        let [first, last] = [heights.start(), heights.end()].map(|it| it >> self.span_log);
+        !heights.is_empty() && entry.wrapping_sub(first) & SPAN_MASK <= last - first
+    }
+
     /// Every part of `heights` that the entry can stand for, lowest first.
     #[inline]
     pub(super) fn spans(
@@ -104,9 +111,12 @@ mod tests {
             let entry = layout.entry(Key(7 << SPAN_BITS), Height(height));
             for retained in [height..=height, 1..=height, height..=5 * turn, 1..=5 * turn - 1] {
                 assert!(layout.spans(entry, &retained).any(|it| it.contains(&height)));
+                assert!(layout.can_stand_for(entry, &retained));
             }
             assert_eq!(layout.spans(entry, &(1..=5 * turn - 1)).count(), 5);
             assert_eq!(layout.spans(entry, &(height + span..=height + turn - span)).count(), 0);
+            assert!(!layout.can_stand_for(entry, &(height + span..=height + turn - span)));
+            assert!(!layout.can_stand_for(entry, &(height + 1..=height)));
         }
     }
 }

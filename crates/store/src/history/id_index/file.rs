@@ -187,6 +187,13 @@ impl SliceFile {
         (stated == checksum.to_le_bytes()).then_some(payload).ok_or_else(damaged)
     }
 
+    /// Starts those of these pages that it has on their way from the disk.
+    pub(super) fn prefetch(&self, disk: &impl Disk, pages: Range<usize>) {
+        let [start, end] =
+            [pages.start, pages.end].map(|it| (it.min(self.pages()) * PAGE_BYTES) as u64);
+        disk.open(&self.identity.prefix.file()).iter().for_each(|file| file.prefetch(start..end));
+    }
+
     /// The entries of these pages, in one read.
     pub(super) fn read(&self, disk: &impl Disk, pages: Range<usize>) -> io::Result<Vec<u64>> {
         let mark = |_: &io::Error| self.is_damaged.store(true, Ordering::Relaxed);
@@ -206,8 +213,8 @@ impl SliceFile {
 pub(super) struct SliceDraft<F> {
     pub(super) written: SliceFile,
     file: Appender<F>,
-    /// What follows the end of the file. It begins with a page.
-    buffer: Vec<u8>,
+    /// The entries that fill no page yet.
+    unwritten: Vec<u64>,
     last: Option<u64>,
 }
 
@@ -225,62 +232,53 @@ impl<F: File> SliceDraft<F> {
             filter,
             is_damaged: false.into(),
         };
-        Ok(Self { written, file, buffer: Vec::new(), last: None })
+        Ok(Self { written, file, unwritten: Vec::new(), last: None })
     }
 
-    /// Adds an entry that is not less than any so far, unless it is there.
-    #[inline]
-    pub(super) fn push(&mut self, entry: u64) {
-        if self.last.replace(entry) == Some(entry) {
-            return;
-        }
-        if self.buffer.len().is_multiple_of(PAGE_BYTES) {
-            self.written.fences.push(entry);
-        }
-        self.written.entries += 1;
-        self.written.filter.insert(Key::of_entry(entry));
-        self.put(entry);
+    /// Adds entries that rise strictly, and writes the pages that are full. The first may be the last so far.
+    pub(super) fn extend(&mut self, entries: &[u64]) -> io::Result<()> {
+        let entries = entries.strip_prefix(self.last.as_slice()).unwrap_or(entries);
+        self.last = entries.last().copied().or(self.last);
+        self.written.entries += entries.len();
+        self.written.filter.extend(entries);
+        self.unwritten.extend_from_slice(entries);
+        let pages = self.take_full_pages();
+        if pages.is_empty() { Ok(()) } else { self.file.append(&pages) }
     }
 
-    #[inline]
-    fn put(&mut self, entry: u64) {
-        self.buffer.extend_from_slice(&entry.to_le_bytes());
-        if self.buffer.len() % PAGE_BYTES == 8 * PAGE_ENTRIES {
-            let payload = &self.buffer[self.buffer.len() - 8 * PAGE_ENTRIES..];
-            let checksum =
-                frame::checksum(self.written.identity.salt(self.written.pages() - 1), payload);
-            self.buffer.extend_from_slice(&u64::from(checksum).to_le_bytes());
+    fn take_full_pages(&mut self) -> Vec<u8> {
+        let (pages, _) = self.unwritten.as_chunks::<PAGE_ENTRIES>();
+        let mut bytes = vec![0; pages.len() * PAGE_BYTES];
+        for (entries, page) in pages.iter().zip(bytes.chunks_mut(PAGE_BYTES)) {
+            let (payload, checksum) = page.split_at_mut(8 * PAGE_ENTRIES);
+            let words = payload.as_chunks_mut().0.iter_mut();
+            words.zip(entries).for_each(|(word, entry)| *word = entry.to_le_bytes());
+            let salt = self.written.identity.salt(self.written.pages());
+            checksum.copy_from_slice(&u64::from(frame::checksum(salt, payload)).to_le_bytes());
+            self.written.fences.push(entries[0]);
         }
-    }
-
-    /// Writes the pages that are full.
-    pub(super) fn flush(&mut self) -> io::Result<()> {
-        let end = self.buffer.len() - self.buffer.len() % PAGE_BYTES;
-        if end > 0 {
-            self.file.append(&self.buffer[..end])?;
-            self.buffer.drain(..end);
-        }
-        Ok(())
+        self.unwritten.drain(..pages.len() * PAGE_ENTRIES);
+        bytes
     }
 
     /// Writes the rest, and syncs the file. It keeps the name of a draft.
     pub(super) fn finish(mut self, coverage: Coverage, pending: &[u64]) -> io::Result<SliceFile> {
-        while !self.buffer.len().is_multiple_of(PAGE_BYTES) {
-            self.put(self.last.unwrap_or_default());
-        }
+        let padded = self.unwritten.len().next_multiple_of(PAGE_ENTRIES);
+        self.unwritten.resize(padded, self.last.unwrap_or_default());
+        let mut buffer = self.take_full_pages();
         self.written.fences.shrink_to_fit();
         let SliceFile { identity, entries, ref fences, ref filter, .. } = self.written;
         let head = Head { identity, entries: entries as u64, probes: filter.probes, coverage };
-        self.buffer.extend(FORMAT.encode(&head));
-        frame::append_with(&mut self.buffer, identity.salt(0), |bytes| put_words(fences, bytes));
-        frame::append_with(&mut self.buffer, identity.salt(1), |bytes| {
+        buffer.extend(FORMAT.encode(&head));
+        frame::append_with(&mut buffer, identity.salt(0), |bytes| put_words(fences, bytes));
+        frame::append_with(&mut buffer, identity.salt(1), |bytes| {
             put_words(filter.blocks.as_flattened(), bytes);
         });
         if !pending.is_empty() {
-            frame::append_with(&mut self.buffer, identity.salt(2), |it| put_words(pending, it));
+            frame::append_with(&mut buffer, identity.salt(2), |it| put_words(pending, it));
         }
-        self.buffer.extend((fences.len() as u64).to_le_bytes());
-        self.file.append(&self.buffer)?;
+        buffer.extend((fences.len() as u64).to_le_bytes());
+        self.file.append(&buffer)?;
         self.file.sync()?;
         Ok(self.written)
     }

@@ -66,6 +66,8 @@ pub(in crate::history) struct Keeper<D: Disk> {
     /// How many sweeps of that are left.
     sweeps_left: usize,
     next_generation: u64,
+    /// How many entries sweeps and the loader have read, and how many sweeps have written.
+    worked_entries: u64,
 }
 
 /// A sweep is due once more entries are pending.
@@ -137,6 +139,7 @@ impl<D: Disk> Keeper<D> {
             owed: 0,
             uncovered_segments: 0,
             sweeps_left: 0,
+            worked_entries: 0,
         };
         *shared.id_index.write() = IdIndex::new(layout, slices, known);
         // An index that lacks far more is being made again, which takes sweeps and must not hold up the start.
@@ -155,11 +158,14 @@ impl<D: Disk> Keeper<D> {
     /// Adds the ids among a block's keys, and sweeps in proportion. The catalog must not list the block before this.
     pub(in crate::history) fn add(&mut self, shared: &Shared<D>, keys: &[Posting], height: Height) {
         let ids = Vec::from_iter(keys.iter().filter(|key| is_id(key)).map(|key| (*key, height)));
+        let before = self.pending;
         self.insert(shared, &ids, |_, _| true);
         shared.id_index.write().known.insert(height.0..=height.0);
-        if self.is_due(shared) {
-            // This is twice the pace that keeps up, whether or not anybody calls `tend`.
-            self.owed += ids.len() * (2 + self.stored / self.pending);
+        if self.sweep.is_some() || self.is_due(shared) {
+            // A round of sweeps takes in twice as many entries as are pending at any time. So this is an eighth above
+            // the pace that keeps up, whether or not anybody calls `tend`.
+            let usual = pending_max(self.stored, &shared.options).max(1);
+            self.owed += (self.pending - before) * (2 + self.stored / usual * 9 / 16);
             let step = STEP_ENTRIES.min(shared.options.id_slice_entries);
             while self.owed >= step && self.sweep_step(shared) {}
         } else {
@@ -203,15 +209,20 @@ impl<D: Disk> Keeper<D> {
         shared.id_index.write().known = held;
     }
 
-    /// Does a step of whatever is due, and says whether more is.
+    /// About how much it has read and written.
+    pub(in crate::history) fn worked_bytes(&self) -> u64 {
+        8 * self.worked_entries
+    }
+
+    /// Does a step of whatever appending leaves undone, and says whether more is due.
     pub(in crate::history) fn tend(&mut self, shared: &Shared<D>) -> bool {
         if shared.has_damaged_ids.swap(false, Ordering::Acquire) {
             self.discard_damaged(shared);
         }
         self.plan_covering_sweeps(shared);
-        // Appended ids are swept in proportion whatever the room, like the blocks that bring them. The rest can wait.
+        // Appended ids are swept in proportion whatever the room, like the blocks that bring them. A backlog can wait.
         let step_bytes = (ENTRY_BYTES * STEP_ENTRIES.min(shared.options.id_slice_entries)) as u64;
-        if self.has_sweep(shared) && shared.room.take(step_bytes) {
+        if self.has_backlog(shared) && shared.room.take(step_bytes) {
             return self.sweep_step(shared);
         }
         let usual = pending_max(self.stored, &shared.options);
@@ -221,9 +232,10 @@ impl<D: Disk> Keeper<D> {
             return false;
         }
         let step = self.loader.read(shared);
+        self.worked_entries += step.ids.len() as u64;
         self.insert(shared, &step.ids, |slice, height| slice.lacking.contains(&height.0));
         self.loader.finish(shared, &step)
-            || self.has_sweep(shared) && shared.room.bytes() >= step_bytes
+            || self.has_backlog(shared) && shared.room.bytes() >= step_bytes
     }
 
     fn plan_covering_sweeps(&mut self, shared: &Shared<D>) {
@@ -264,6 +276,12 @@ impl<D: Disk> Keeper<D> {
         self.pending > pending_max(self.stored, &shared.options).max(self.retry_at)
     }
 
+    /// Whether more sweeps are due than appending pays for. Hurrying the others would only bunch them.
+    fn has_backlog(&self, shared: &Shared<D>) -> bool {
+        let usual = pending_max(self.stored, &shared.options);
+        self.sweeps_left > 0 || self.pending > (usual + usual / 4).max(self.retry_at)
+    }
+
     fn has_sweep(&self, shared: &Shared<D>) -> bool {
         self.sweep.is_some() || self.sweeps_left > 0 || self.is_due(shared)
     }
@@ -288,7 +306,9 @@ impl<D: Disk> Keeper<D> {
             self.sweep = Some(Sweep::begin(shared, &mut self.next_generation));
             return Ok(());
         };
-        self.owed = self.owed.saturating_sub(sweep.step(shared)?);
+        let entries = sweep.step(shared)?;
+        self.owed = self.owed.saturating_sub(entries);
+        self.worked_entries += 2 * entries as u64;
         if sweep.is_written() {
             let _replaced = sweep.publish(shared)?;
             let index = shared.id_index.read();

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{Disk, File, history::shared::Shared};
 
-const STEP_PAGES: usize = 128;
+const STEP_PAGES: usize = 64;
 /// How many entries a step takes from the file: under a millisecond's work.
 pub(super) const STEP_ENTRIES: usize = STEP_PAGES * PAGE_ENTRIES;
 
@@ -68,24 +68,27 @@ impl<F: File> Sweep<F> {
     /// Merges some pages with what is pending among them, and says about how many entries that was.
     pub(super) fn step(&mut self, shared: &Shared<impl Disk<File = F>>) -> io::Result<usize> {
         for &identity in &self.parts[self.drafts.len()..] {
-            let filter =
-                Filter::new(identity.prefix, self.part_entries, shared.options.id_filter_bytes_max);
+            let filter = Filter::new(identity.prefix, self.part_entries, &shared.options);
             self.drafts.push(SliceDraft::create(&shared.disk, identity, filter)?);
         }
         let (pages, left) = (self.old_pages(), self.entries_left());
-        if let Some(old) = self.old.as_ref().filter(|_| self.next_page < pages) {
+        let mut entries = if let Some(old) = self.old.as_ref().filter(|_| self.next_page < pages) {
             let end = pages.min(self.next_page + STEP_PAGES);
-            for stored in old.read(&shared.disk, mem::replace(&mut self.next_page, end)..end)? {
-                while let Some(pending) = self.pending.pop_if(|it| *it < stored) {
-                    self.write(pending);
-                }
-                self.write(stored);
-            }
+            let stored = old.read(&shared.disk, mem::replace(&mut self.next_page, end)..end)?;
+            // Appending waits for each step, and a large index is in no cache.
+            old.prefetch(&shared.disk, end..end + STEP_PAGES);
+            self.merge_pending_into(&stored)
         } else {
             let start = self.pending.len().saturating_sub(STEP_ENTRIES);
-            self.pending.split_off(start).into_iter().rev().for_each(|entry| self.write(entry));
+            self.pending.drain(start..).rev().collect()
+        };
+        let (layout, kept) = (self.parts[0].layout, self.kept.clone());
+        entries.retain(|entry| layout.can_stand_for(*entry, &kept));
+        entries.dedup();
+        let halves = entries.split_at(entries.partition_point(|it| self.part_of(*it) == 0));
+        for (draft, own) in self.drafts.iter_mut().zip([halves.0, halves.1]) {
+            draft.extend(own)?;
         }
-        self.drafts.iter_mut().try_for_each(SliceDraft::flush)?;
         Ok(left - self.entries_left())
     }
 
@@ -106,12 +109,19 @@ impl<F: File> Sweep<F> {
         usize::from(entry > self.parts[0].prefix.last_entry())
     }
 
-    #[inline]
-    fn write(&mut self, entry: u64) {
-        if self.parts[0].layout.spans(entry, &self.kept).next().is_some() {
-            let part = self.part_of(entry);
-            self.drafts[part].push(entry);
+    /// These entries, and those that are pending below the last of them, in order.
+    fn merge_pending_into(&mut self, mut stored: &[u64]) -> Vec<u64> {
+        let start = self.pending.partition_point(|it| Some(it) >= stored.last());
+        let mut merged = Vec::with_capacity(stored.len() + self.pending.len() - start);
+        for pending in self.pending.drain(start..).rev() {
+            let below;
+            (below, stored) =
+                stored.split_at(stored.iter().take_while(|it| **it < pending).count());
+            merged.extend_from_slice(below);
+            merged.push(pending);
         }
+        merged.extend_from_slice(stored);
+        merged
     }
 
     /// Puts the new files in place of the old. Returns the old slice, so that it is freed outside the lock.

@@ -62,17 +62,16 @@ impl SyntheticIds {
             prefix,
             generation: number,
         };
-        let filter = Filter::new(prefix, entries as usize, self.options.id_filter_bytes_max);
+        let filter = Filter::new(prefix, entries as usize, &self.options);
         let mut draft = SliceDraft::create(disk, identity, filter)?;
         let (mut rng, stride) =
             (ChaCha8Rng::seed_from_u64(number), (u64::MAX >> self.depth) / entries.max(1));
-        for nth in 0..entries {
-            draft.push(
-                Key::of_entry(prefix.first_entry() + nth * stride + rng.random_range(0..stride)).0,
-            );
-            if nth.is_multiple_of(STEP_ENTRIES as u64) {
-                draft.flush()?;
-            }
+        for start in (0..entries).step_by(STEP_ENTRIES) {
+            let mut step = Vec::from_iter((start..entries).take(STEP_ENTRIES).map(|nth| {
+                Key::of_entry(prefix.first_entry() + nth * stride + rng.random_range(0..stride)).0
+            }));
+            step.dedup();
+            draft.extend(&step)?;
         }
         let keys = prefix.first_entry()..=prefix.last_entry();
         let pending = (0..pending).map(|_| Key::of_entry(rng.random_range(keys.clone())).0);

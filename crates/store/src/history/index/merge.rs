@@ -137,6 +137,10 @@ impl<F: File> Merge<F> {
         })
     }
 
+    pub(in crate::history) fn written_bytes(&self) -> u64 {
+        self.draft.written_bytes()
+    }
+
     /// The most that it has yet to write.
     pub(in crate::history) fn bytes_left_max(&self) -> u64 {
         self.bytes_max.saturating_sub(self.draft.written_bytes()).max(1)

@@ -251,6 +251,10 @@ impl<F: File> IndexWriter<F> {
         Ok(Self { draft, clients, runs, sorter, postings, ids, directories })
     }
 
+    pub(super) fn written_bytes(&self) -> u64 {
+        self.draft.written_bytes()
+    }
+
     /// Writes another slice, and says whether that was the last.
     pub(super) fn write_slice(&mut self, summary: &Summary, index: &Index) -> io::Result<bool> {
         let mut rows = 0;

@@ -83,6 +83,7 @@ impl<D: Disk> History<D> {
                 self.append_stored(stored, &block.executed).map(|()| filled + 1)
             })
         })?;
+        self.background_bytes += blocks[..filled].iter().map(|it| it.size() as u64).sum::<u64>();
         // These are proven from above, so a block below them that they do not name is false.
         if let Some(lowest) = blocks[..filled].last().map(|block| block.header) {
             let (reader, below) = (self.reader(), lowest.height.previous());

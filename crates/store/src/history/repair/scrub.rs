@@ -87,7 +87,9 @@ impl<D: Disk> History<D> {
     pub fn scrub(&mut self, now: Duration) -> io::Result<()> {
         let rate = self.shared.options.scrub_bytes_per_second;
         if rate > 0 && now >= self.scrub.due_at {
-            let pace = Duration::from_secs_f64(self.reread_slice() as f64 / rate as f64);
+            let bytes = self.reread_slice();
+            self.background_bytes += bytes as u64;
+            let pace = Duration::from_secs_f64(bytes as f64 / rate as f64);
             self.scrub.due_at = now + if self.scrub.heights.is_empty() { REST } else { pace };
         }
         if now >= self.scrub.revisit_at {
