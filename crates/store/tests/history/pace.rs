@@ -37,6 +37,7 @@ fn an_old_index_of_ids_is_swept_evenly_although_its_worker_has_time_to_spare() {
     let bytes = written_beside_blocks(&disk, &chain, &mut history, |it| while it.tend_ids() {});
     assert!(bytes.iter().sum::<u64>() > 4 << 20, "two slices were swept");
     assert!(burst(&bytes, 40) < 2.5, "{}", burst(&bytes, 40));
+    assert!(bytes.iter().all(|it| *it < 600 << 10), "a filter is written in steps too");
     assert!(history.reader().id_index_bytes() < memory + (512 << 10));
 }
 

@@ -18,6 +18,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -216,6 +217,8 @@ pub(super) struct SliceDraft<F> {
     /// The entries that fill no page yet.
     unwritten: Vec<u64>,
     last: Option<u64>,
+    /// What is left to write of all that follows the full pages, once that is known.
+    tail: Bytes,
 }
 
 impl<F: File> SliceDraft<F> {
@@ -232,7 +235,7 @@ impl<F: File> SliceDraft<F> {
             filter,
             is_damaged: false.into(),
         };
-        Ok(Self { written, file, unwritten: Vec::new(), last: None })
+        Ok(Self { written, file, unwritten: Vec::new(), last: None, tail: Bytes::new() })
     }
 
     /// Adds entries that rise strictly, and writes the pages that are full. The first may be the last so far.
@@ -261,8 +264,8 @@ impl<F: File> SliceDraft<F> {
         bytes
     }
 
-    /// Writes the rest, and syncs the file. It keeps the name of a draft.
-    pub(super) fn finish(mut self, coverage: Coverage, pending: &[u64]) -> io::Result<SliceFile> {
+    /// Takes no more entries, and encodes the rest of the file.
+    pub(super) fn close(&mut self, coverage: Coverage, pending: &[u64]) {
         let padded = self.unwritten.len().next_multiple_of(PAGE_ENTRIES);
         self.unwritten.resize(padded, self.last.unwrap_or_default());
         let mut buffer = self.take_full_pages();
@@ -278,7 +281,23 @@ impl<F: File> SliceDraft<F> {
             frame::append_with(&mut buffer, identity.salt(2), |it| put_words(pending, it));
         }
         buffer.extend((fences.len() as u64).to_le_bytes());
-        self.file.append(&buffer)?;
+        self.tail = buffer.into();
+    }
+
+    pub(super) fn tail_bytes(&self) -> usize {
+        self.tail.len()
+    }
+
+    /// Writes at most so much of what closing it has left. A filter can take megabytes.
+    pub(super) fn write_tail(&mut self, bytes_max: usize) -> io::Result<()> {
+        self.file.append(&self.tail.split_to(self.tail.len().min(bytes_max)))
+    }
+
+    /// Writes the rest of a file that is closed, and syncs it. It keeps the name of a draft.
+    pub(super) fn finish(mut self) -> io::Result<SliceFile> {
+        if !self.tail.is_empty() {
+            self.write_tail(usize::MAX)?;
+        }
         self.file.sync()?;
         Ok(self.written)
     }

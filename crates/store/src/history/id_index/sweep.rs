@@ -5,12 +5,13 @@ use std::{io, mem, ops::RangeInclusive, sync::Arc};
 use super::{
     DEPTH_MAX, Slice,
     coverage::Coverage,
-    file::{Identity, PAGE_ENTRIES, Prefix, SliceDraft, SliceFile},
+    file::{Identity, PAGE_BYTES, PAGE_ENTRIES, Prefix, SliceDraft, SliceFile},
     filter::Filter,
 };
 use crate::{Disk, File, history::shared::Shared};
 
 const STEP_PAGES: usize = 64;
+const STEP_BYTES: usize = STEP_PAGES * PAGE_BYTES;
 /// How many entries a step takes from the file: under a millisecond's work.
 pub(super) const STEP_ENTRIES: usize = STEP_PAGES * PAGE_ENTRIES;
 
@@ -65,8 +66,12 @@ impl<F: File> Sweep<F> {
         }
     }
 
-    /// Merges some pages with what is pending among them, and says about how many entries that was.
+    /// Merges some pages with what is pending among them, or writes some of the filter. Says about how many entries that was.
     pub(super) fn step(&mut self, shared: &Shared<impl Disk<File = F>>) -> io::Result<usize> {
+        if let Some(draft) = self.drafts.iter_mut().find(|it| it.tail_bytes() > 0) {
+            // Nothing is read for it, so it counts for half.
+            return draft.write_tail(STEP_BYTES).map(|()| STEP_ENTRIES / 2);
+        }
         for &identity in &self.parts[self.drafts.len()..] {
             let filter = Filter::new(identity.prefix, self.part_entries, &shared.options);
             self.drafts.push(SliceDraft::create(&shared.disk, identity, filter)?);
@@ -89,11 +94,16 @@ impl<F: File> Sweep<F> {
         for (draft, own) in self.drafts.iter_mut().zip([halves.0, halves.1]) {
             draft.extend(own)?;
         }
+        if self.entries_left() == 0 {
+            self.drafts.iter_mut().for_each(|draft| draft.close(self.coverage.clone(), &[]));
+        }
         Ok(left - self.entries_left())
     }
 
+    /// Whether what is left can be written at once. It must have taken a step.
     pub(super) fn is_written(&self) -> bool {
         self.entries_left() == 0
+            && self.drafts.iter().map(SliceDraft::tail_bytes).sum::<usize>() <= STEP_BYTES
     }
 
     fn old_pages(&self) -> usize {
@@ -129,7 +139,7 @@ impl<F: File> Sweep<F> {
         let (disk, mut slices) = (&shared.disk, Vec::new());
         let lacking = shared.id_index.read().slices[self.position].lacking.clone();
         for draft in mem::take(&mut self.drafts) {
-            let file = draft.finish(self.coverage.clone(), &[])?;
+            let file = draft.finish()?;
             slices.push(Slice::new(file.identity.prefix, Some(file), lacking.clone()));
         }
         self.arrivals

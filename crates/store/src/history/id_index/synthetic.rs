@@ -77,7 +77,8 @@ impl SyntheticIds {
         let pending = (0..pending).map(|_| Key::of_entry(rng.random_range(keys.clone())).0);
         let mut pending = Vec::from_iter(pending);
         pending.sort_unstable();
-        draft.finish(Coverage::default(), &pending)?;
+        draft.close(Coverage::default(), &pending);
+        draft.finish()?;
         disk.rename(&prefix.draft_file(), &prefix.file())
     }
 }
