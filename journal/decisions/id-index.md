@@ -1,6 +1,6 @@
 # An index of payment ids that does not slow with age
 
-**Status:** current. [The prober](id-reads.md) now makes its reads.
+**Status:** current. [The prober](id-reads.md) now makes its reads, and [the disk's budget](disk-budget.md) has the pace of its sweeps and the size of its filters.
 
 **Summary:** Sorted slices on the disk, rewritten in turn, bound a new id at one read. They are derived from the segments' own indexes, and count only for the segments from which they were made.
 

@@ -40,6 +40,10 @@ The benchmark's pending entries come from the slices' files. A real start reads 
 They take 510 MiB of memory. Opening them took 12 to 75 s in six tries, on a machine with a load average of over 100, and two thirds of the processor time was the kernel's. That was not traced, and **a year's start is not shown to meet 5 s.**
 On the same machine 250,000 segments, or six weeks, opened in 0.25 s. At that rate a year would take 2 s. So a start still grows with their number, by 1 µs for each in place of 350. A cold disk adds the reading of the heads.
 
+That was traced later, with the same two million segments, of which only the heads were kept. Seven starts took 2.2 to 4.3 s at a load average of 60 to 220. The program's own time was 2.3 to 2.5 s, spread over decoding the heads and listing them.
+The kernel's varied from 0.3 to 2.1 s, and was nearly all the first touch of fresh pages, which a virtual machine must get from its host. Nothing grows faster than the number of segments. The slow tries had followed the writing of four million files into memory, which is the likely cause of their page faults' cost.
+Reserving the catalog at once and a short cut for the last skip index gained nothing that showed: 7.5, 3.7 and 2.9 s, alternately with 4.3, 3.7 and 2.8. [The patch](../../experiments/a-years-start.patch) has both, and the program that timed them.
+
 ## Wrong guesses
 
 - That run also showed that planning a merge looked at every skip index, after each seal. At a year's size that took three quarters of the writer's time. It now goes through the runs of heights that a level spans.

@@ -1,6 +1,6 @@
 # Snapshots: when, how fast, and from whom
 
-**Status:** partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often.
+**Status:** partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often, and by [the disk's budget](disk-budget.md), which sets how fast.
 
 **Summary:** At the same heights on all replicas, written in small syncs, fetched from several followers at once.
 

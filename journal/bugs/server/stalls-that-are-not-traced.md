@@ -12,7 +12,7 @@ A review of the known issues collected these from the journal.
 
 ## Cause
 
-The first and the slow start were not traced. In the first, members kept moving between gateways, which may feed the overload.
+The slow start [was the machine's page faults](../../decisions/restarts-at-any-age.md#numbers), and the quota [is fixed](../storage/quota-on-inodes.md). The first was not traced. In the first, members kept moving between gateways, which may feed the overload.
 
 ## Fix
 

@@ -214,11 +214,6 @@ impl Catalog {
         starts.find(|first| *first > missing).unwrap_or(self.newest().max(missing).next())
     }
 
-    /// Makes room for so many more segments. Memory that is never used costs nothing, but growing copies them all.
-    pub(super) fn reserve(&mut self, segments: usize) {
-        self.segments.reserve(segments);
-    }
-
     /// Adds a segment whose heights the catalog [lacks](Self::lacks).
     pub(super) fn insert(&mut self, segment: Segment) {
         self.held_blocks += segment.summary.blocks();

@@ -16,7 +16,6 @@ impl<D: Disk> History<D> {
     /// no index of any use.
     pub(super) fn open_indexes(&mut self, listing: Listing) -> io::Result<Vec<Serial>> {
         let (Listing { synopses, mut serials }, mut unsealed) = (listing, Vec::new());
-        self.shared.catalog.write().reserve(synopses.len() * Volume::NUMBERS as usize);
         for (volume, synopsis) in synopses {
             let later = serials.split_off(&Serial(volume.first_number()));
             self.open_each(mem::replace(&mut serials, later), &mut unsealed)?;

@@ -120,13 +120,7 @@ impl Skips {
         self.spanned.resize_with(self.levels.len(), RangeInclusiveSet::new);
         let nth = usize::from(skip.level) - 1;
         let level = &mut self.levels[nth];
-        let is_below = |(other, _): &(Arc<SkipIndex>, u64)| other.last() < skip.first();
-        // A start adds hundreds of thousands, nearly all at the end.
-        let position = if level.back().is_none_or(is_below) {
-            level.len()
-        } else {
-            level.partition_point(is_below)
-        };
+        let position = level.partition_point(|(other, _)| other.last() < skip.first());
         let fits = level.get(position).is_none_or(|(next, _)| skip.last() < next.first());
         if fits {
             self.spanned[nth].insert(skip.heights());
