@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** In progress.
+**Summary:** The applying thread keeps its core, finds its blocks prepared and its pages faulted in, and no longer keeps a list of offers for each payer.
 
 ## The question for separate machines
 
