@@ -9,6 +9,7 @@
 
 mod datagrams;
 mod delays;
+mod impairment;
 mod loss;
 mod namespace;
 mod path;
@@ -19,6 +20,7 @@ mod relay;
 mod shaper;
 
 pub use delays::{Delays, Floor, InvalidDelays, Site};
+pub use impairment::Impairment;
 pub use loss::{Loss, LossProcess};
 pub use namespace::enter_namespace;
 pub use path::Conditions;

@@ -34,13 +34,12 @@ impl From<Delays> for Conditions {
 /// Makes paths, such that those from one site share its uplink.
 pub(crate) struct Topology {
     conditions: Conditions,
-    uplinks: Vec<Option<Arc<Uplink>>>,
+    uplinks: Vec<Option<Arc<Line>>>,
 }
 
 impl Topology {
     pub(crate) fn new(conditions: Conditions) -> Self {
-        let uplink = |bits_per_second| Uplink { bits_per_second, free_at: Instant::now().into() };
-        let uplink = |_| conditions.uplink_bits_per_second.map(uplink).map(Arc::new);
+        let uplink = |_| conditions.uplink_bits_per_second.map(Line::new).map(Arc::new);
         Self { uplinks: (0..conditions.delays.sites()).map(uplink).collect(), conditions }
     }
 
@@ -58,14 +57,33 @@ impl Topology {
 pub(crate) struct Path {
     pub(crate) delay: Duration,
     jitter: Duration,
-    uplink: Option<Arc<Uplink>>,
+    uplink: Option<Arc<Line>>,
     pub(crate) cut: AtomicBool,
 }
 
-/// A site's way out, which sends one chunk at a time at a fixed rate.
-struct Uplink {
+/// A way out of a site or into it, which passes one chunk at a time at a fixed rate.
+pub(crate) struct Line {
     bits_per_second: NonZeroU64,
     free_at: Mutex<Instant>,
+}
+
+impl Line {
+    pub(crate) fn new(bits_per_second: NonZeroU64) -> Self {
+        Self { bits_per_second, free_at: Instant::now().into() }
+    }
+
+    /// Queues `bytes`, and says when the last of them will have passed.
+    fn pass(&self, now: Instant, bytes: usize) -> Instant {
+        let sending = Duration::from_nanos(bytes as u64 * 8_000_000_000 / self.bits_per_second);
+        let mut free_at = self.free_at.lock().expect("nothing panics under this lock");
+        *free_at = now.max(*free_at) + sending;
+        *free_at
+    }
+
+    /// Likewise for a packet, unless a full queue drops it.
+    pub(crate) fn pass_packet(&self, now: Instant, bytes: usize) -> Option<Instant> {
+        (self.pass(now, 0) <= now + QUEUE_MAX).then(|| self.pass(now, bytes))
+    }
 }
 
 impl Path {
@@ -75,11 +93,7 @@ impl Path {
 
     /// Queues `bytes` for the uplink, and says when the last of them will have left.
     pub(crate) fn depart(&self, now: Instant, bytes: usize) -> Instant {
-        let Some(Uplink { bits_per_second, free_at }) = self.uplink.as_deref() else { return now };
-        let sending = Duration::from_nanos(bytes as u64 * 8_000_000_000 / *bits_per_second);
-        let mut free_at = free_at.lock().expect("nothing panics under this lock");
-        *free_at = now.max(*free_at) + sending;
-        *free_at
+        self.uplink.as_ref().map_or(now, |it| it.pass(now, bytes))
     }
 
     /// Draws the time from one end to the other.
@@ -89,7 +103,12 @@ impl Path {
 
     /// When a packet arrives, unless a cut or a full queue drops it.
     pub(crate) fn carry_packet(&self, now: Instant, bytes: usize) -> Option<Instant> {
-        let is_dropped = self.is_cut() || self.depart(now, 0) > now + QUEUE_MAX;
-        (!is_dropped).then(|| self.depart(now, bytes) + self.transit())
+        if self.is_cut() {
+            return None;
+        }
+        Some(
+            self.uplink.as_ref().map_or(Some(now), |it| it.pass_packet(now, bytes))?
+                + self.transit(),
+        )
     }
 }

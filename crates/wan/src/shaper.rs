@@ -21,7 +21,9 @@ use std::{
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::{
-    Conditions, Link, Loss, LossProcess, Site, THREAD_NAME, namespace,
+    Conditions, Impairment, Link, Loss, LossProcess, Site, THREAD_NAME,
+    impairment::Access,
+    namespace,
     path::{Path, Topology},
     precision,
 };
@@ -62,6 +64,8 @@ pub enum Plane {
 pub struct Shaper {
     /// By sender, receiver and plane.
     paths: Vec<Vec<[Arc<Path>; 2]>>,
+    /// By site.
+    accesses: Arc<[Access]>,
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -72,18 +76,21 @@ impl Shaper {
         let (sites, topology) = (conditions.delays.sites(), Topology::new(conditions));
         let planes = |from, to| [(); 2].map(|()| topology.path(from, to));
         let paths = (0..sites).map(|from| (0..sites).map(|to| planes(from, to)).collect());
-        let mut shaper = Self { paths: paths.collect(), stop: Arc::default(), threads: Vec::new() };
+        let accesses = (0..sites).map(|_| Access::default()).collect();
+        let mut shaper =
+            Self { paths: paths.collect(), accesses, stop: Arc::default(), threads: Vec::new() };
         let lock = packets.congestion_control.as_ref().map(|name| format!("congctl lock {name}"));
         for site in 0..sites {
             let route = format!("10.{site}.0.0/16 {}", lock.as_deref().unwrap_or_default());
             let way = |paths: &[Arc<Path>; 2]| Way {
                 paths: paths.clone(),
                 losses: LossProcess::new(packets.loss),
-                in_flight: VecDeque::new(),
+                in_flight: Default::default(),
             };
             let router = Router {
                 tun: namespace::open_tun(&format!("site{site}"), &route)?,
                 ways: shaper.paths[site].iter().map(way).collect(),
+                accesses: shaper.accesses.clone(),
                 blocks_udp: packets.blocks_udp,
                 started: Instant::now(),
             };
@@ -101,6 +108,16 @@ impl Shaper {
         let address = SocketAddr::from(([10, from as u8, plane as u8, to as u8], port));
         Link { address, paths: [path(from, to), path(to, from)], mailbox: None }
     }
+
+    /// Impairs what passes between the replica at `site` and the other replicas.
+    pub fn impair(&self, site: Site, impairment: Impairment) {
+        self.accesses[site].impair(impairment);
+    }
+
+    /// Ends every impairment.
+    pub fn repair(&self) {
+        self.accesses.iter().for_each(Access::repair);
+    }
 }
 
 impl Drop for Shaper {
@@ -116,6 +133,7 @@ struct Router {
     tun: File,
     /// By receiver.
     ways: Vec<Way>,
+    accesses: Arc<[Access]>,
     blocks_udp: bool,
     started: Instant,
 }
@@ -124,8 +142,8 @@ struct Way {
     /// By plane.
     paths: [Arc<Path>; 2],
     losses: LossProcess,
-    /// A packet waits for those before it, whatever its own due time.
-    in_flight: VecDeque<(Instant, Box<[u8]>)>,
+    /// By plane. A packet waits for those before it, whatever its own due time.
+    in_flight: [VecDeque<(Instant, Box<[u8]>)>; 2],
 }
 
 impl Router {
@@ -147,13 +165,14 @@ impl Router {
     /// Hands back the packets that are due, and says how long it is until the next.
     fn deliver(&mut self) -> Duration {
         let now = Instant::now();
-        for way in &mut self.ways {
-            while let Some((_, packet)) = way.in_flight.pop_front_if(|(due, _)| *due <= now) {
+        for queue in self.ways.iter_mut().flat_map(|way| &mut way.in_flight) {
+            while let Some((_, packet)) = queue.pop_front_if(|(due, _)| *due <= now) {
                 // A packet that the kernel does not take is lost, as on any network.
                 let _ = self.tun.write(&packet);
             }
         }
-        let next = self.ways.iter().filter_map(|way| Some(way.in_flight.front()?.0)).min();
+        let queues = self.ways.iter().flat_map(|way| &way.in_flight);
+        let next = queues.filter_map(|queue| Some(queue.front()?.0)).min();
         next.map_or(SLEEP_MAX, |due| due.saturating_duration_since(Instant::now()))
     }
 
@@ -164,11 +183,16 @@ impl Router {
         }
         let [network, from, plane, to] = *packet[DESTINATION..].first_chunk()?;
         let (way, now) = (self.ways.get_mut(usize::from(to))?, Instant::now());
-        let due = way.paths.get(usize::from(plane))?.carry_packet(now, packet.len())?;
+        let mut due = way.paths.get(usize::from(plane))?.carry_packet(now, packet.len())?;
+        if plane == Plane::Peers as u8 {
+            let (sender, receiver) =
+                (self.accesses.get(usize::from(from))?, &self.accesses[usize::from(to)]);
+            due += sender.pass(receiver, now, packet.len())? - now;
+        }
         if !way.losses.loses(now - self.started, rand::random) {
             packet.copy_within(SOURCE..DESTINATION, DESTINATION);
             packet[SOURCE..DESTINATION].copy_from_slice(&[network, to, plane, from]);
-            way.in_flight.push_back((due, packet.into()));
+            way.in_flight[usize::from(plane)].push_back((due, packet.into()));
         }
         Some(())
     }

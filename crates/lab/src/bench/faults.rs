@@ -2,6 +2,7 @@
 
 use std::{
     fmt,
+    num::NonZeroU64,
     str::FromStr,
     sync::Arc,
     time::{Duration, Instant},
@@ -9,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::{REPLICAS_MAX, ReplicaId, ReplicaSet};
+use kestrel_wan::Impairment;
 use serde::Serialize;
 use tokio::{
     sync::watch,
@@ -54,6 +56,7 @@ enum Action {
     Pause,
     Isolate,
     Slow,
+    Impair(Impairment),
     Term,
     Start,
     Wipe,
@@ -81,12 +84,33 @@ impl FromStr for Fault {
                 let ids: Option<_> = ids.split(',').map(id).collect();
                 Kind::Replace(ids.context("replace takes voters' ids, such as replace:0,1,2")?)
             }
+            (_, _, Some((action @ ("thin-leader" | "lossy-leader"), amount))) => {
+                Kind::One(impair(action.trim_end_matches("-leader"), amount)?, Target::Leader)
+            }
+            (_, _, Some((action @ ("thin" | "lossy"), rest))) => {
+                let (id, amount) =
+                    rest.split_once(':').context("give thin:N:MBIT or lossy:N:PERCENT")?;
+                Kind::One(impair(action, amount)?, Target::Replica(id.parse()?))
+            }
             (_, Some(action), _) => Kind::One(action.parse()?, Target::Leader),
             (_, _, Some((action, id))) => Kind::One(action.parse()?, Target::Replica(id.parse()?)),
             _ => bail!("unknown fault {name:?}"),
         };
         Ok(Self { at, kind, name: name.into() })
     }
+}
+
+fn impair(action: &str, amount: &str) -> Result<Action> {
+    let amount: f64 = amount.parse()?;
+    Ok(Action::Impair(match action {
+        "thin" => Impairment::Thin(
+            NonZeroU64::new((amount * 1e6) as u64).context("a link carries over 0 Mbit/s")?,
+        ),
+        _ => {
+            ensure!((0.0..=100.0).contains(&amount), "a loss is from 0 to 100 percent");
+            Impairment::Lossy(amount / 100.0)
+        }
+    }))
 }
 
 impl FromStr for Action {
@@ -229,6 +253,7 @@ impl Striker {
             Action::Kill | Action::Restart => cluster.kill(id),
             Action::Pause => cluster.pause(id),
             Action::Isolate => cluster.network().partition(&[id]),
+            Action::Impair(impairment) => cluster.network().impair(id, impairment)?,
             Action::Wipe => cluster.wipe(id)?,
             Action::Reboot => cluster.reboot(id)?,
             Action::Start => cluster.resume(id),
@@ -322,7 +347,19 @@ mod tests {
             Some(Kind::One(Action::Wipe, Target::Replica(ReplicaId(4))))
         );
         assert_eq!(kind("0:heal"), Some(Kind::Heal));
-        for text in ["kill-leader", "-1:heal", "1:kill", "1:kill:x", "1:melt-leader"] {
+        let lossy = Action::Impair(Impairment::Lossy(0.05));
+        assert_eq!(kind("1:lossy-leader:5"), Some(Kind::One(lossy, Target::Leader)));
+        assert_eq!(kind("1:lossy:2:5"), Some(Kind::One(lossy, Target::Replica(ReplicaId(2)))));
+        for text in [
+            "1:thin:2",
+            "1:thin-leader:0",
+            "1:lossy:2:101",
+            "kill-leader",
+            "-1:heal",
+            "1:kill",
+            "1:kill:x",
+            "1:melt-leader",
+        ] {
             assert_eq!(kind(text), None, "{text}");
         }
     }

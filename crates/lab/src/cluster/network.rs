@@ -9,9 +9,11 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use kestrel_types::ReplicaId;
-use kestrel_wan::{Conditions, Delays, Direction, Link, Packets, Plane, Shaper, Site, Wan};
+use kestrel_wan::{
+    Conditions, Delays, Direction, Impairment, Link, Packets, Plane, Shaper, Site, Wan,
+};
 
 use super::Addresses;
 
@@ -126,8 +128,18 @@ impl Network {
         }
     }
 
-    /// Ends every cut.
+    /// Impairs what passes between one replica and the others. Only a network of packets can.
+    pub fn impair(&self, id: ReplicaId, impairment: Impairment) -> anyhow::Result<()> {
+        let Carrier::Shaper(shaper) = &self.carrier else { bail!("this fault needs --packets") };
+        shaper.impair(id.index(), impairment);
+        Ok(())
+    }
+
+    /// Ends every cut and every impairment.
     pub fn heal(&self) {
+        if let Carrier::Shaper(shaper) = &self.carrier {
+            shaper.repair();
+        }
         self.peers.iter().flatten().for_each(Link::heal);
     }
 }
