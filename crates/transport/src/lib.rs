@@ -7,13 +7,13 @@
 //!
 //! Messages are numbered, so that the first copy to arrive counts, whichever way it came. While the
 //! network loses nothing they take the stream, and only signals go as datagrams too. Gaps among
-//! those show when it begins to lose packets. From then on messages go as datagrams, in fragments,
+//! those show when it begins to lose packets. From then on messages on the paths that lose go as datagrams, in fragments,
 //! and each group of datagrams is followed by Reed-Solomon parity, from which the receiver restores
 //! those that are lost.
 //!
 //! | The site's uplink | A group is | It is lost, at 1% loss | Parity for 1, 9 and 64 datagrams |
 //! |---|---|---|---|
-//! | is under half full | what leaves at one moment | once in 10^10 | 5, 6, 11 |
+//! | is under half full, and carries under 32 MB/s of datagrams | what leaves at one moment | once in 10^10 | 5, 6, 11 |
 //! | is fuller | what leaves in about 8 ms | once in 10^5 at most | from 2, 3, 7 |
 //!
 //! An outage takes a whole group. So once outages have been seen, there is parity enough to restore a

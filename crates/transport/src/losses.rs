@@ -1,12 +1,18 @@
 //! What one replica has lately seen of the network's losses.
+//!
+//! A path that carries only heartbeats seldom shows a rare loss, so the evidence of the other paths must count for
+//! it. But one machine with a bad link must not put parity on the paths between all the others. So losses on the
+//! paths of one peer count for that peer alone, and those of two for all.
 
 use std::time::Duration;
 
+use kestrel_types::{ReplicaId, ReplicaMap};
+
 /// A loss is forgotten once this many datagrams have arrived with no other. A network that loses
 /// less than that holds up too few transfers to show in the p99.9.
-const MEMORY_PACKETS: u32 = 50_000;
+const MEMORY_PACKETS: u64 = 50_000;
 /// An outage is remembered for longer, because a busy path has no relayed copies until it has seen one.
-const OUTAGE_MEMORY_PACKETS: u32 = 20 * MEMORY_PACKETS;
+const OUTAGE_MEMORY_PACKETS: u64 = 20 * MEMORY_PACKETS;
 /// This many are hardly ever lost in a row by chance.
 const OUTAGE_PACKETS_MIN: u64 = 4;
 /// Parity that waits any longer gains little on the stream's repair.
@@ -22,30 +28,46 @@ pub(crate) struct Gap {
 
 #[derive(Default)]
 pub(crate) struct Losses {
-    /// How many more datagrams it takes to forget the last loss, and the last outage.
-    until_no_loss: u32,
-    until_no_outage: u32,
+    /// How many datagrams have arrived, from all peers.
+    arrived: u64,
+    by_peer: ReplicaMap<Record>,
+}
+
+struct Record {
+    /// The counts of datagrams at which the last loss and the last outage are forgotten.
+    lossy_until: u64,
+    outages_until: u64,
     outage_ms: u8,
 }
 
 impl Losses {
-    pub(crate) fn on_packet(&mut self, gap: Gap) {
-        self.until_no_loss = self.until_no_loss.saturating_sub(1);
-        self.until_no_outage = self.until_no_outage.saturating_sub(1);
-        if gap.packets > 0 {
-            self.until_no_loss = MEMORY_PACKETS;
+    pub(crate) fn on_packet(&mut self, from: ReplicaId, gap: Gap) {
+        self.arrived += 1;
+        if gap.packets == 0 {
+            return;
         }
+        let known = self.by_peer.get(from).filter(|it| self.arrived < it.outages_until);
+        let (mut outages_until, mut outage_ms) =
+            known.map_or((0, 0), |it| (it.outages_until, it.outage_ms));
         if gap.packets >= OUTAGE_PACKETS_MIN {
             let seen_ms = gap.time.as_millis().min(OUTAGE_MS_MAX.into()) as u8;
-            self.outage_ms = seen_ms.max(self.outage_ms - self.outage_ms / 4);
-            self.until_no_outage = OUTAGE_MEMORY_PACKETS;
-        } else if self.until_no_outage == 0 {
-            self.outage_ms = 0;
+            outage_ms = seen_ms.max(outage_ms - outage_ms / 4);
+            outages_until = self.arrived + OUTAGE_MEMORY_PACKETS;
         }
+        let lossy_until = self.arrived + MEMORY_PACKETS;
+        self.by_peer.insert(from, Record { lossy_until, outages_until, outage_ms });
     }
 
-    /// How long the outages last, which is zero if packets are lost singly. `None` if none are.
-    pub(crate) fn outage_ms(&self) -> Option<u8> {
-        (self.until_no_loss > 0).then_some(self.outage_ms)
+    /// How long the outages on the path from `peer` last, which is zero if packets are lost singly. `None` if none are.
+    pub(crate) fn outage_ms(&self, peer: ReplicaId) -> Option<u8> {
+        let record = self.by_peer.get(peer).filter(|it| self.arrived < it.lossy_until)?;
+        Some(if self.arrived < record.outages_until { record.outage_ms } else { 0 })
     }
+}
+
+/// What the paths of all peers show of the outages between this replica and any other: the second longest.
+pub(crate) fn common_outage_ms(by_peer: impl Iterator<Item = Option<u8>>) -> Option<u8> {
+    let (_, second) = by_peer
+        .fold((None, None), |(first, second), it| (first.max(it), second.max(first.min(it))));
+    second
 }

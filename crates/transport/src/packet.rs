@@ -106,7 +106,7 @@ pub(crate) struct Code {
 /// What a replica knows of its paths.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// If datagrams for it have lately been lost, how long those outages last.
+    /// If datagrams for it from the receiver, or from several peers, have lately been lost, how long those outages last.
     pub(crate) outage_ms: Option<u8>,
     /// The replicas whose datagrams it is receiving.
     pub(crate) heard: kestrel_types::ReplicaSet,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, TokenBucket, codec};
 
 use crate::{
-    losses::Losses,
+    losses::{Losses, common_outage_ms},
     packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
     parity::parity_for,
     path::{Estimate, GROUP_TIME_MAX, Path},
@@ -18,8 +18,9 @@ use crate::{
 const UPLINK_SHARE: f64 = 0.5;
 /// That is averaged over this long, which spans several blocks.
 const UPLINK_MEMORY: Duration = Duration::from_millis(20);
-/// A datagram takes a system call at each end. So a site that sends more than this to all its peers
-/// together uses the streams, which are far cheaper. A new leader's backlog may exceed it for a moment.
+/// A datagram takes a system call at each end. So a site that sends more than this on all its lossy paths together
+/// uses the streams, which are far cheaper. A new leader's backlog may exceed it for a moment. Copies and ample
+/// parity get only what the messages leave of it.
 const DATAGRAM_BYTES_PER_SECOND_MAX: f64 = 32e6;
 const DATAGRAM_BURST_BYTES: f64 = 8e6;
 /// The shares of a token bucket that may be used up. Originals and the least parity come first, and then
@@ -53,6 +54,8 @@ pub struct Transport {
     /// By id. The replica's own entry stays empty.
     peers: ReplicaMap<Peer>,
     uplink: TokenBucket,
+    /// The same for what datagrams may take of the processor.
+    datagrams: TokenBucket,
     /// It is in debt while the site sends too much for datagrams.
     system_calls: TokenBucket,
     losses: Losses,
@@ -70,11 +73,21 @@ struct Peer {
 impl Transport {
     /// For replica `id`, whose site can send `uplink_bytes_per_second` to all the others together.
     pub fn new(id: ReplicaId, replicas: ReplicaSet, uplink_bytes_per_second: u64) -> Self {
-        let rate = UPLINK_SHARE * uplink_bytes_per_second as f64;
-        let uplink = TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
+        let [uplink, datagrams] =
+            [UPLINK_SHARE * uplink_bytes_per_second as f64, DATAGRAM_BYTES_PER_SECOND_MAX].map(
+                |rate| TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE),
+            );
         let peers = replicas.map(|_| Peer::default());
         let system_calls = TokenBucket::new(DATAGRAM_BYTES_PER_SECOND_MAX, DATAGRAM_BURST_BYTES);
-        Self { id, peers, uplink, system_calls, losses: Losses::default(), outputs: Vec::new() }
+        Self {
+            id,
+            peers,
+            uplink,
+            datagrams,
+            system_calls,
+            losses: Losses::default(),
+            outputs: Vec::new(),
+        }
     }
 
     /// Makes room for a peer, unless it has some.
@@ -110,7 +123,7 @@ impl Transport {
 
     /// Sends a message, which must not be empty. It is dropped if its stream is down.
     pub fn send(&mut self, now: Duration, to: ReplicaId, class: Class, message: Bytes) {
-        let outage = self.outage(now);
+        let outage = self.outage(now, to);
         let (size, is_redundant) = (message.len(), outage.is_some());
         let is_path_up = self.is_path_up(now, to);
         let Peer { senders, path, .. } = &mut self.peers[to];
@@ -118,7 +131,7 @@ impl Transport {
         let message = sender.number(message);
         let has_room =
             path.as_ref().is_some_and(|path| holds(&path.allowance, now, size, ORIGINAL_SHARE));
-        self.system_calls.charge(now, size as f64);
+        self.system_calls.charge(now, if is_redundant { size as f64 } else { 0.0 });
         self.system_calls.limit_debt(DATAGRAM_BURST_BYTES / 2.0);
         let is_affordable = self.system_calls.left(now) > 0.0;
         let by_datagram = match class {
@@ -137,7 +150,7 @@ impl Transport {
             path.light.charge(now, size as f64);
             path.light.limit_debt(path.light.depth());
         }
-        self.charge(now, to, size);
+        self.charge(now, to, size, is_redundant);
         let is_light = self.path(to).is_some_and(|path| path.light.left(now) > 0.0);
         let is_relayed = class == Class::Signal || is_light || outage > Some(Duration::ZERO);
         for fragment in fragments.into_iter().flatten() {
@@ -178,7 +191,7 @@ impl Transport {
         let Ok(Packet { number, report, ack, shards, relayed }) = codec::decode(bytes) else {
             return;
         };
-        self.losses.on_packet(path.hear(now, number, report));
+        self.losses.on_packet(peer, path.hear(now, number, report));
         if let (Some(sender), Some(ack)) = (&mut senders[Class::Ordered as usize], ack) {
             sender.on_ack(&ack);
         }
@@ -205,6 +218,8 @@ impl Transport {
             if self.path(to).and_then(Path::due).is_some_and(|due| due <= now) {
                 self.encode(now, to);
                 let report = report.get_or_insert_with(|| self.report(now));
+                let seen = self.ids().map(|peer| self.losses.outage_ms(peer));
+                report.outage_ms = self.losses.outage_ms(to).max(common_outage_ms(seen));
                 let receiver = self.peers[to].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
                 let packets = self.path_mut(to).pack(now, report, ack);
@@ -221,9 +236,9 @@ impl Transport {
         self.peers.values().flat_map(timers).flatten().min()
     }
 
-    /// Whether packets have lately been lost, so that parity is sent.
+    /// Whether packets have lately been lost, so that parity is sent to some peer.
     pub fn is_redundant(&self, now: Duration) -> bool {
-        self.outage(now).is_some()
+        self.ids().any(|peer| self.outage_ms_with(now, peer).is_some())
     }
 
     /// Whether datagrams are passing both ways.
@@ -231,11 +246,17 @@ impl Transport {
         self.path(peer).is_some_and(|path| path.onward_ms(now, self.id).is_some())
     }
 
-    /// The longest that this replica or any that it hears has lately seen. One that sees no loss
-    /// may only have been lucky, or be the sender on the path that loses.
-    fn outage(&self, now: Duration) -> Option<Duration> {
-        let reported = self.ids().filter_map(|peer| self.path(peer)?.report(now)?.outage_ms);
-        reported.chain(self.losses.outage_ms()).max().map(|ms| Duration::from_millis(ms.into()))
+    /// How long the outages on the way to `peer` are taken to be, if packets are lost there at all.
+    fn outage(&self, now: Duration, peer: ReplicaId) -> Option<Duration> {
+        let common = common_outage_ms(self.ids().map(|other| self.outage_ms_with(now, other)));
+        self.outage_ms_with(now, peer).max(common).map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    /// The longest that either end has lately seen. One that sees no loss may only have been lucky, or be the
+    /// sender on the path that loses.
+    fn outage_ms_with(&self, now: Duration, peer: ReplicaId) -> Option<u8> {
+        let reported = self.path(peer).and_then(|path| path.report(now)?.outage_ms);
+        reported.max(self.losses.outage_ms(peer))
     }
 
     /// Hands the stream what datagrams have not delivered in time.
@@ -261,14 +282,16 @@ impl Transport {
     /// A group is closed as soon as there is room for ample parity. Until then it grows, and so needs
     /// a smaller share of parity, but a loss in it waits longer.
     fn close_group_if_due(&mut self, now: Duration, to: ReplicaId) {
-        let (outage, uplink) = (self.outage(now), self.uplink);
+        let (outage, budgets) = (self.outage(now, to), [self.uplink, self.datagrams]);
         let path = self.path_mut(to);
         let Some(opened_at) = path.encoder.opened_at() else { return };
         let Some(outage) = outage else { return path.close_group(now, Duration::ZERO, 0) };
         let originals = path.encoder.originals();
         let size = path.encoder.shard_bytes() + DATAGRAM_OVERHEAD_BYTES;
         let on_path = |share| room(&path.allowance, now, share) / size;
-        let affordable = |share| on_path(share).min(room(&uplink, now, share) / size);
+        let affordable = |share| {
+            budgets.iter().map(|it| room(it, now, share) / size).fold(on_path(share), usize::min)
+        };
 
         let for_outage = if outage.is_zero() { 0 } else { originals };
         let ample = parity_for(originals, RESIDUAL_AMPLE).max(3 * for_outage + PROMPT_PARITY_MIN);
@@ -283,7 +306,7 @@ impl Transport {
             return;
         };
         path.close_group(now, outage, parity);
-        self.charge(now, to, parity * size);
+        self.charge(now, to, parity * size, true);
     }
 
     /// The peer that is least out of the way, among those whose paths have room.
@@ -310,35 +333,38 @@ impl Transport {
     /// Sends a copy on the path to `peer`, if there is room. A full uplink does not stop those
     /// of signals: they are tiny, and a leader under load needs them most.
     fn send_copy(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
-        let (size, outage) = (fragment.size(), self.outage(now).unwrap_or_default());
+        let (size, outage) = (fragment.size(), self.outage(now, peer).unwrap_or_default());
         if self.path(peer).is_some_and(|it| holds(&it.allowance, now, size, COPY_SHARE))
-            && (fragment.class == Class::Signal || holds(&self.uplink, now, size, COPY_SHARE))
+            && (fragment.class == Class::Signal
+                || [&self.uplink, &self.datagrams]
+                    .iter()
+                    .all(|it| holds(it, now, size, COPY_SHARE)))
         {
-            self.charge(now, peer, size);
+            self.charge(now, peer, size, true);
             self.path_mut(peer).push_copy(now, outage, fragment);
         }
     }
 
     /// Messages on the stream are charged too. A load that the path cannot carry then stays on the
     /// stream, and does not move to and fro.
-    fn charge(&mut self, now: Duration, peer: ReplicaId, bytes: usize) {
+    fn charge(&mut self, now: Duration, peer: ReplicaId, bytes: usize, is_redundant: bool) {
         let path = self.peers[peer].path.as_mut().map(|path| &mut path.allowance);
-        for bucket in iter::once(&mut self.uplink).chain(path) {
+        for bucket in iter::once(&mut self.uplink)
+            .chain(path)
+            .chain(is_redundant.then_some(&mut self.datagrams))
+        {
             bucket.charge(now, bytes as f64);
             // An overload should soon be forgotten.
             bucket.limit_debt(bucket.depth());
         }
     }
 
+    /// All but the losses, which depend on the receiver.
     fn report(&self, now: Duration) -> Report {
         let heard = |peer| self.path(peer).filter(|path| path.report(now).is_some());
         let paths = self.ids().filter_map(|peer| Some((peer, heard(peer)?.round_trip_ms())));
         let (ids, round_trips_ms): (Vec<_>, _) = paths.take(kestrel_types::REPLICAS_MAX).unzip();
-        Report {
-            outage_ms: self.losses.outage_ms(),
-            heard: ids.into_iter().collect(),
-            round_trips_ms,
-        }
+        Report { outage_ms: None, heard: ids.into_iter().collect(), round_trips_ms }
     }
 
     fn path(&self, peer: ReplicaId) -> Option<&Path> {

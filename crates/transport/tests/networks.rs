@@ -194,6 +194,20 @@ fn under_loss_parity_leaves_the_stream_idle_until_the_loss_is_forgotten() {
 }
 
 #[test]
+fn one_replica_that_loses_packets_puts_no_parity_on_the_path_between_the_others() {
+    for (cuts, has_parity) in [([(2, 0), (2, 1), (0, 2), (1, 2)], false), ([(1, 0); 4], true)] {
+        let mut network = Network::new(0, 0.0, GIGABIT);
+        for cut in cuts.into_iter().map(Some).chain([None]) {
+            network.run(100, |_| {});
+            network.cut = cut;
+        }
+        let (stream, _) = network.cost_of(2000);
+        assert!(network.transports.iter().take(2).all(|it| it.is_redundant(network.now)));
+        assert_eq!(stream < 0.01, has_parity, "{stream}");
+    }
+}
+
+#[test]
 fn parity_shrinks_on_a_full_uplink_and_datagrams_give_way_to_a_full_path() {
     let (stream, datagrams) = Network::new(0, 0.01, 3_000_000).cost_of(2000);
     assert!(stream < 0.01 && (1.0..1.39).contains(&datagrams), "{stream} {datagrams}");
@@ -213,6 +227,45 @@ fn a_site_that_sends_more_than_datagrams_can_afford_uses_its_streams_to_every_pe
     network.run(500, load);
     assert!(network.transports[0].is_redundant(network.now));
     assert!(network.datagram_bytes < 500 * 800, "{}", network.datagram_bytes);
+}
+
+/// Each datagram is a system call, and ample parity for every burst would double their number.
+#[test]
+fn parity_gives_way_on_a_site_that_sends_nearly_as_much_as_datagrams_can_afford() {
+    let linked = |from: usize| {
+        let mut transport = Transport::new(id(from), ReplicaSet::first(7), GIGABIT);
+        for to in (0..7).filter(|to| *to != from) {
+            transport.set_path(id(to), Some(ESTIMATE));
+            for class in CLASSES {
+                transport.set_outbound(id(to), class, Some(key(from, to, class)));
+            }
+        }
+        transport
+    };
+    let signal = |sender: &mut Transport, to: usize| {
+        sender.send(Duration::ZERO, id(to), Class::Signal, vec![0; 10].into());
+        let datagram =
+            |it| if let Output::Datagram { bytes, .. } = it { Some(bytes) } else { None };
+        sender.poll(Duration::ZERO).into_iter().find_map(datagram).unwrap()
+    };
+    let hear = |receiver: &mut Transport, from: usize, datagram: &[u8]| {
+        receiver.on_datagram(Duration::ZERO, id(from), datagram, |_| true, &mut Vec::new());
+    };
+    let mut site = linked(0);
+    let greetings = Vec::from_iter((1..7).map(|peer| (peer, signal(&mut site, peer))));
+    for (from, greeting) in greetings {
+        let mut peer = linked(from);
+        hear(&mut peer, 0, &greeting);
+        let [first, _lost, third] = [(); 3].map(|()| signal(&mut peer, 0));
+        [first, third].iter().for_each(|it| hear(&mut site, from, it));
+    }
+    let mut send_for_a_ms = |ms| {
+        (1..7).for_each(|to| site.send(ms * MS, id(to), Class::Ordered, vec![0; 4000].into()));
+        let size = |it| if let Output::Datagram { bytes, .. } = it { bytes.len() } else { 0 };
+        site.poll(ms * MS).into_iter().map(size).sum::<usize>()
+    };
+    let bytes_per_ms = (0..400).map(&mut send_for_a_ms).skip(100).sum::<usize>() / 300;
+    assert!((24_000..36_000).contains(&bytes_per_ms), "{bytes_per_ms}");
 }
 
 /// Headers take 6% of the datagrams.
