@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     io, mem,
     net::SocketAddr,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -39,10 +40,6 @@ const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// Longer than a full queue of the costliest handshakes takes at the peer's port.
 const TIMEOUT_MAX: Duration = Duration::from_secs(16);
 const REPORT_BYTES_MAX: usize = 64 << 10;
-/// Segments of this size fit the packets of 1,280 bytes that IPv6 guarantees, and so nearly any tunnel.
-const SMALL_SEGMENT_BYTES: u32 = 1200;
-/// These fit the 576 bytes that IPv4 guarantees.
-const LEAST_SEGMENT_BYTES: u32 = 536;
 
 type Dialed = (TlsStream<TcpStream>, LinkKind, Proofs);
 
@@ -55,11 +52,15 @@ impl Peers {
         kind: LinkKind,
     ) {
         let peer = &self.peers[id];
-        let mut backoff = BACKOFF_MIN;
+        let (mut backoff, mut replacement) = (BACKOFF_MIN, None);
         loop {
             self.until_wanted(id, |wanted| wanted == kind).await;
             let seen = peer.seen.notified();
-            let broken = match self.dial(id, traffic_class).await {
+            let dialed = match replacement.take() {
+                Some(dialed) => Ok(dialed),
+                None => self.dial(id, traffic_class).await,
+            };
+            let broken = match dialed {
                 Ok((_, made, _)) if made != kind => continue,
                 Ok((stream, LinkKind::Observer, proofs)) => {
                     backoff = BACKOFF_MIN;
@@ -73,14 +74,15 @@ impl Peers {
                     backoff = UNLISTED_BACKOFF;
                     Broken::Unlisted
                 }
-                Ok((stream, LinkKind::Mesh, proofs)) => {
+                Ok(dialed @ (_, LinkKind::Mesh, _)) => {
                     backoff = BACKOFF_MIN;
-                    let retired = self.until_retired((topology::outgoing, id), kind, &proofs);
-                    let broken = self.use_link(id, traffic_class, stream, retired).await;
-                    let tried = *peer.segment_bytes_max[traffic_class as usize].lock();
-                    let is_there = peer.outboxes.iter().any(|it| it.queued_bytes().is_some());
-                    self.use_smaller_segments(id, traffic_class, tried.is_some() && is_there);
-                    broken
+                    match self.use_or_replace_link(id, traffic_class, dialed).await {
+                        Ok(dialed) => {
+                            replacement = Some(dialed);
+                            continue;
+                        }
+                        Err(broken) => broken,
+                    }
                 }
                 Err(broken) => broken,
             };
@@ -154,12 +156,27 @@ impl Peers {
         let addresses = if known.is_empty() { self.look_up(id).await? } else { known };
         let mut failure = Broken::Io(io::Error::other("the name has no address"));
         // A peer that takes no connection is down or cut off, which explains the last failure too.
-        let segment_bytes_max =
-            self.peers[id].segment_bytes_max[traffic_class as usize].lock().take();
+        let segments = &self.peers[id].segments[traffic_class as usize];
+        let bytes_max = segments.lock().bytes_max.take();
         for address in addresses {
-            match self.dial_at(address, segment_bytes_max, id, traffic_class).await {
-                Ok(stream) => return Ok(stream),
+            let stream = match connect(address, bytes_max).await {
+                Ok(stream) => stream,
+                Err(broken) => {
+                    failure = broken;
+                    continue;
+                }
+            };
+            let began = Instant::now();
+            match self.shake_hands_in_time(stream, id, traffic_class).await {
+                Ok(dialed) => {
+                    segments.lock().bytes_max = bytes_max;
+                    return Ok(dialed);
+                }
                 Err(broken) => failure = broken,
+            }
+            // It has stalled, whichever end gave up first.
+            if began.elapsed() >= HANDSHAKE_MAX / 2 {
+                segments.lock().shrink(bytes_max.is_some());
             }
         }
         Err(failure)
@@ -167,40 +184,75 @@ impl Peers {
 
     /// A connection that is open may be in the queue at the peer's port, and the next would begin at
     /// the back of it. So the wait for a handshake doubles each time that it runs out.
-    async fn dial_at(
+    async fn shake_hands_in_time(
         &self,
-        address: SocketAddr,
-        segment_bytes_max: Option<u32>,
+        stream: TcpStream,
         id: ReplicaId,
         traffic_class: TrafficClass,
     ) -> Result<Dialed, Broken> {
-        let connected = timeout(HANDSHAKE_MAX, tcp::connect(address, segment_bytes_max)).await;
-        let stream = connected.map_err(|_| Broken::Silent)??;
         let extra = &self.peers[id].extra_timeout[traffic_class as usize];
         let time_limit = HANDSHAKE_MAX + mem::take(&mut *extra.lock());
-        let began = Instant::now();
-        let greeted = timeout(time_limit, self.shake_hands(stream, id, traffic_class))
-            .await
-            .unwrap_or_else(|_| {
+        timeout(time_limit, self.shake_hands(stream, id, traffic_class)).await.unwrap_or_else(
+            |_| {
                 *extra.lock() = TIMEOUT_MAX.min(2 * time_limit) - HANDSHAKE_MAX;
                 Err(Broken::Silent)
-            });
-        if greeted.is_ok() {
-            *self.peers[id].segment_bytes_max[traffic_class as usize].lock() = segment_bytes_max;
-        } else if began.elapsed() >= HANDSHAKE_MAX / 2 {
-            // It has stalled, whichever end gave up first.
-            self.use_smaller_segments(id, traffic_class, segment_bytes_max.is_some());
-        }
-        greeted
+            },
+        )
     }
 
-    /// A link has broken, or its handshake has stalled. The path may be dropping large packets without a
-    /// word (a path-MTU black hole), so the next dial limits their size. A wrong guess costs little at
-    /// first. The least size costs more. It is for a handshake that stalls all the same, and for a limited
-    /// link that breaks while another lane shows that the peer is there.
-    fn use_smaller_segments(&self, id: ReplicaId, traffic_class: TrafficClass, is_least_due: bool) {
-        let bytes = if is_least_due { LEAST_SEGMENT_BYTES } else { SMALL_SEGMENT_BYTES };
-        *self.peers[id].segment_bytes_max[traffic_class as usize].lock() = Some(bytes);
+    /// Uses a link of the mesh until it breaks, or until one with full [segments](super::segments) has taken its place.
+    /// The peer hangs up the old link only when it takes the new one, so the change costs no handshake's time.
+    async fn use_or_replace_link(
+        &self,
+        id: ReplicaId,
+        traffic_class: TrafficClass,
+        (stream, kind, proofs): Dialed,
+    ) -> Result<Dialed, Broken> {
+        let (peer, began) = (&self.peers[id], Instant::now());
+        let segments = &peer.segments[traffic_class as usize];
+        // Heartbeats fit any segment, and the end of their link would make the peer suspect this replica.
+        let is_limited =
+            segments.lock().bytes_max.is_some() && traffic_class != TrafficClass::Signal;
+        let address = stream.get_ref().0.peer_addr().ok().filter(|_| is_limited);
+        let retired = self.until_retired((topology::outgoing, id), kind, &proofs);
+        let mut link = pin!(self.use_link(id, traffic_class, stream, retired));
+        let broken = loop {
+            let Some(address) = address else { break link.await };
+            let wait = segments.lock().trial_wait;
+            if let Ok(broken) = timeout(wait, &mut link).await {
+                break broken;
+            }
+            segments.lock().on_trial();
+            let mut trial = pin!(async {
+                self.shake_hands_in_time(connect(address, None).await?, id, traffic_class).await
+            });
+            let (broken, dialed) = tokio::select! {
+                broken = &mut link => (Some(broken), trial.await),
+                dialed = &mut trial => (None, dialed),
+            };
+            match (dialed, broken) {
+                (Ok(dialed), broken) => {
+                    if broken.is_none() {
+                        link.await;
+                    }
+                    segments.lock().bytes_max = None;
+                    tracing::info!(
+                        peer = id.0,
+                        ?traffic_class,
+                        "link reopened with full TCP segments"
+                    );
+                    return Ok(dialed);
+                }
+                (Err(_), Some(broken)) => break broken,
+                (Err(_), None) => {}
+            }
+        };
+        let is_there = peer.outboxes.iter().any(|it| it.queued_bytes().is_some());
+        let mut segments = segments.lock();
+        segments.on_link_ended(began.elapsed());
+        let was_limited = segments.bytes_max.is_some();
+        segments.shrink(was_limited && is_there);
+        Err(broken)
     }
 
     pub(super) async fn shake_hands(
@@ -251,7 +303,7 @@ impl Peers {
         outbox.open(writer, self.bulk_limiter.pace(traffic_class));
         self.set_outbound(id, traffic_class, Some(key));
         self.note_trouble(id, traffic_class, None);
-        if let Some(bytes) = *self.peers[id].segment_bytes_max[traffic_class as usize].lock() {
+        if let Some(bytes) = self.peers[id].segments[traffic_class as usize].lock().bytes_max {
             tracing::info!(
                 peer = id.0,
                 ?traffic_class,
@@ -316,4 +368,9 @@ impl Peers {
         }
         *known = trouble;
     }
+}
+
+async fn connect(address: SocketAddr, segment_bytes_max: Option<u32>) -> Result<TcpStream, Broken> {
+    let connected = timeout(HANDSHAKE_MAX, tcp::connect(address, segment_bytes_max)).await;
+    Ok(connected.map_err(|_| Broken::Silent)??)
 }

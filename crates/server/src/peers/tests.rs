@@ -148,6 +148,23 @@ async fn messages_of_any_size_arrive_whole_and_in_order_within_their_lane() {
     }
 }
 
+#[tokio::test]
+async fn a_link_with_small_segments_is_replaced_by_one_with_full_ones() {
+    let rig = Rig::new();
+    let sender = rig.replica(0, 0, &rig.authority);
+    let segments = &sender.peers[ReplicaId(1)].segments[TrafficClass::Urgent as usize];
+    segments.lock().shrink(true);
+    segments.lock().trial_wait = Duration::from_millis(1);
+    let receiver = rig.run(1);
+    tokio::spawn(sender.clone().run(rig.listener(0), Handle::current()));
+    until(|| segments.lock().trial_wait > Duration::from_millis(1)).await;
+    until(|| segments.lock().bytes_max.is_none()).await;
+    until_linked(&sender, 1).await;
+    let sent = [envelope(0, 1, Message::Pull(Height(1), None))];
+    sender.send(&sent);
+    while messages(&receiver).await != sent {}
+}
+
 /// The stream is so narrow that senders and the task keep taking over from each other, mid-frame.
 #[tokio::test]
 async fn what_a_sender_cannot_write_at_once_follows_in_order() {
