@@ -28,6 +28,9 @@ const FAILURE_MATTERS_FOR: Duration = Duration::from_millis(1500);
 const REQUESTS_MAX: u8 = 3;
 /// What the waiting appends may come to, once they are whole.
 const WAITING_BYTES_MAX: u64 = ENVELOPE_BYTES_MAX as u64;
+/// No copy is waited for once this much has queued behind its append. The rest of the room must last for the round
+/// trip to the leader, or else appends are lost, and under such a load the follower is soon left behind.
+const QUEUED_BEHIND_BYTES_MAX: u64 = WAITING_BYTES_MAX / 4;
 
 pub(crate) struct Assembler {
     copies: Copies,
@@ -170,12 +173,14 @@ impl Assembler {
         let has_just_failed =
             |peer| cx.peers.heard_at(peer).is_some_and(|at| cx.now < at + FAILURE_MATTERS_FOR);
         let has_failed = |gateway| suspected().any(|peer| peer == gateway || has_just_failed(peer));
+        let mut behind = self.waiting_bytes;
         for waiting in self.waiting.values_mut().flatten() {
+            behind -= waiting.bytes;
             let is_hopeless = |gap: &Gap| match waiting.due {
                 Some(due) => {
-                    waiting.requests == 0
-                        && due + COPY_WAIT_MIN <= cx.now + COPY_WAIT
-                        && has_failed(gap.gateway)
+                    let is_lost =
+                        due + COPY_WAIT_MIN <= cx.now + COPY_WAIT && has_failed(gap.gateway);
+                    waiting.requests == 0 && (is_lost || behind > QUEUED_BEHIND_BYTES_MAX)
                 }
                 None => waiting.requests <= REQUESTS_MAX,
             };

@@ -148,6 +148,25 @@ fn a_follower_asks_at_once_for_copies_that_were_overdue_before_their_block_was_s
     assert_eq!(pair.assembler.due(), Some(pair.now));
 }
 
+/// At 130 MB a second, the room for waiting appends lasts only as long as the usual wait for a copy.
+#[test]
+fn a_follower_asks_for_a_copy_while_it_has_room_for_the_appends_of_a_round_trip() {
+    let mut pair = Pair::new();
+    let (Envelope { message: Message::Raft(mut large), .. }, compact) = pair.cut(1, b"..one")
+    else {
+        unreachable!()
+    };
+    let RaftKind::Append { blocks, .. } = &mut large.kind else { unreachable!() };
+    blocks[0].bytes = vec![0; 5 << 20].into();
+    pair.receive(compact);
+    let is_due = [(); 2].map(|()| {
+        pair.receive(from_leader(Message::Raft(large.clone())));
+        pair.with(|assembler, cx| assembler.review(cx));
+        pair.assembler.due() == Some(pair.now)
+    });
+    assert_eq!(is_due, [false, true]);
+}
+
 /// A restored leader has cut another block under the same term and height.
 #[test]
 fn a_leader_supplies_no_piece_from_another_block_at_that_height() {
