@@ -37,6 +37,8 @@ const EXECUTING_BLOCKS_MAX: usize = 64;
 const WAITING_FACTOR: usize = 16;
 /// Likewise for ending the catch-up.
 const ENDING_FACTOR: usize = 4;
+/// A peer whose workers lag this much more than another's is not asked for blocks.
+const SOURCE_LAG_MAX: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -117,6 +119,7 @@ impl CatchUp {
         sources.retain(|(id, _)| !self.failed.contains(id));
         // The last is the leader, whose link is the busiest.
         sources.truncate(sources.len().saturating_sub(1).max(2));
+        spare_the_busy(&mut sources, |id| cx.peers.last_heartbeat(id).map(|it| it.lag));
 
         let tip = cx.peers.live(now).map(|(_, it)| (it.final_height, it.final_requests)).max();
         let (tip, tip_requests) = tip.unwrap_or_default();
@@ -267,6 +270,15 @@ impl CatchUp {
     }
 }
 
+/// Leaves out the sources that have no time to spare, unless all are alike. Members may be waiting for their votes.
+fn spare_the_busy(
+    sources: &mut Vec<(ReplicaId, Height)>,
+    lag: impl Fn(ReplicaId) -> Option<Duration>,
+) {
+    let least = sources.iter().filter_map(|(id, _)| lag(*id)).min().unwrap_or_default();
+    sources.retain(|(id, _)| lag(*id) <= Some(least.saturating_add(SOURCE_LAG_MAX)));
+}
+
 /// Whether very many blocks wait for execution, or `factor` times the bytes that it may hold.
 fn has_backlog(log: &Log, tuning: &Tuning, factor: usize) -> bool {
     let chain = log.chain();
@@ -298,6 +310,15 @@ mod tests {
             CatchUp::executable(&log, &Tuning::default()) < Height(1000),
             "only bytes bound a run"
         );
+    }
+
+    #[test]
+    fn no_blocks_are_pulled_from_a_peer_that_lags_while_another_has_time() {
+        for (lags_ms, asked) in [([3, 30, 8], vec![0, 2]), ([60, 55, 62], vec![0, 1, 2])] {
+            let mut sources = Vec::from_iter((0..3).map(|id| (ReplicaId(id), Height(9))));
+            spare_the_busy(&mut sources, |id| Some(Duration::from_millis(lags_ms[id.index()])));
+            assert_eq!(Vec::from_iter(sources.iter().map(|(id, _)| id.0)), asked);
+        }
     }
 
     #[test]
