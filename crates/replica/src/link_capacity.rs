@@ -1,20 +1,26 @@
 //! How many bytes of blocks and batches a site can send, for deciding how they are spread.
 //!
 //! The operator's figure may be missing, and parity, snapshots and answers to members take an unknown part
-//! of it. So once all of a site's links have had a queue for a while, what they deliver is taken for its
-//! capacity. That estimate then grows back. A mistake only moves bytes to other links, so the estimate
-//! needs far less evidence than the [uplink](crate::uplink) does before it paces anything.
+//! of it. So once all of a site's links have had a queue for a while, what they deliver is a *sample* of its
+//! capacity. The estimate then grows back.
 //!
-//! A busy processor also looks like a short queue, so that takes only a little off the operator's figure. A *jam*
-//! disproves the figure altogether. A gateway that went on believing it would send six copies of its backlog through
-//! a link that has no room for one, and the followers would wait for those.
+//! A busy processor also looks like a short queue. The sample then shows only how little there was to send, and a
+//! gateway that believed it would hold its members back for seconds. So a short queue can only take a little off the
+//! operator's figure, or repeat what a long one has shown. Nor does any sample count for less than the link has
+//! been *proven* to carry with no queue.
+//!
+//! A *jam* disproves both the figure and that proof. A gateway that went on believing them would send six copies of
+//! its backlog through a link that has no room for one, and the followers would wait for those.
 
 use std::time::Duration;
 
-use crate::config::Tuning;
+use crate::{average::Rate, config::Tuning};
 
 /// A queue that lasts less than this may be a burst, or a late thread.
 const SAMPLE_TIME: Duration = Duration::from_millis(200);
+/// The least queue that gives a sample, and the least whose sample may be a new low.
+const SHORT_QUEUE: Duration = Duration::from_millis(20);
+const LONG_QUEUE: Duration = Duration::from_millis(100);
 const DOUBLED_AFTER: Duration = Duration::from_secs(8);
 /// While nothing has queued for this long although the estimate has grown, it was wrong, and doubles this often.
 const DOUBTED_AFTER: Duration = Duration::from_secs(5);
@@ -28,20 +34,32 @@ const CONFIGURED_PART_MIN: f64 = 0.6;
 /// Links that were only interrupted deliver nothing, and then everything at once.
 const JAM_TIME: Duration = Duration::from_secs(1);
 const JAM_GAP_MAX: Duration = Duration::from_millis(400);
+/// What the link has been proven to carry counts half after this long.
+const PROOF_HALF_LIFE: Duration = Duration::from_secs(60);
+/// A steady load varies by less than this part leaves.
+const USUAL_PART_MIN: f64 = 0.8;
 
 pub(crate) struct LinkCapacity {
     /// In bytes a second.
     rate_min: f64,
     least: f64,
     most: f64,
+    is_configured: bool,
     /// While all links have a queue: when the present sample began, and the bytes delivered by then.
     sample: Option<(Duration, u64)>,
     /// The last sample's rate, and when it ended.
     measured: Option<(f64, Duration)>,
+    /// Likewise for the last one that was believed.
+    believed: Option<(f64, Duration)>,
     reported_until: Duration,
     jam: Option<Jam>,
     /// The rate of the last jam, and when that was measured.
     jammed: Option<(f64, Duration)>,
+    /// What the links deliver, over a short time and over a longer one.
+    delivering: Rate<200>,
+    sustained: Rate<1000>,
+    /// The most that `sustained` has been with no queue, and when.
+    proven: (f64, Duration),
 }
 
 /// What may turn out to be a jam.
@@ -63,22 +81,46 @@ impl LinkCapacity {
             rate_min: rate_min as f64,
             least,
             most: most as f64,
+            is_configured: tuning.link_bytes_per_second.is_some(),
             sample: None,
             measured: None,
+            believed: None,
             reported_until: Duration::ZERO,
             jam: None,
             jammed: None,
+            delivering: Rate::default(),
+            sustained: Rate::default(),
+            proven: Default::default(),
         }
     }
 
     pub(crate) fn get(&self, now: Duration) -> u64 {
-        self.at_least(self.least, now)
+        let least = self.least.max(self.proven(now));
+        self.estimate(self.believed.map(|(rate, at)| (rate.max(least), at)), now)
     }
 
-    /// The estimate, if only a jam is believed to show less than `least`.
-    pub(crate) fn at_least(&self, least: f64, now: Duration) -> u64 {
-        let queued = self.measured.map(|(rate, at)| (rate.max(least), at));
-        let samples = queued.into_iter().chain(self.jammed);
+    pub(crate) fn on_delivered(&mut self, bytes: u64, now: Duration) {
+        self.delivering.add(bytes, now);
+        self.sustained.add(bytes, now);
+    }
+
+    /// Whether the links now deliver less than they have been proven to carry.
+    pub(crate) fn delivers_less(&self, now: Duration) -> bool {
+        (self.delivering.get(now) as f64) < USUAL_PART_MIN * self.proven(now)
+    }
+
+    fn proven(&self, now: Duration) -> f64 {
+        let (rate, at) = self.proven;
+        rate / (now - at).div_duration_f64(PROOF_HALF_LIFE).exp2()
+    }
+
+    /// The estimate, if every sample is believed.
+    pub(crate) fn least_estimate(&self, now: Duration) -> u64 {
+        self.estimate(self.measured, now)
+    }
+
+    fn estimate(&self, sample: Option<(f64, Duration)>, now: Duration) -> u64 {
+        let samples = sample.into_iter().chain(self.jammed);
         samples.map(|(rate, at)| rate * growth(now - at)).fold(self.most, f64::min) as u64
     }
 
@@ -87,10 +129,11 @@ impl LinkCapacity {
         self.measured.filter(|_| now < self.reported_until).map(|(rate, _)| rate as u64)
     }
 
-    /// Runs at every heartbeat, with the bytes that all links have ever delivered.
-    pub(crate) fn review(&mut self, are_all_queued: bool, delivered: u64, now: Duration) {
-        if !are_all_queued {
+    /// Runs at every heartbeat, with the queue that all links have, and the bytes that they have ever delivered.
+    pub(crate) fn review(&mut self, queue: Duration, delivered: u64, now: Duration) {
+        if queue <= SHORT_QUEUE {
             self.sample = None;
+            self.proven = (self.proven(now).max(self.sustained.get(now) as f64), now);
             return;
         }
         if now < self.reported_until {
@@ -102,6 +145,12 @@ impl LinkCapacity {
                 (self.reported_until.max(now) + REPORTED_FOR).min(now + REPORTED_FOR_MAX);
             let rate = (delivered - before) as f64 / (now - since).as_secs_f64();
             (self.measured, self.sample) = (Some((rate, now)), Some((now, delivered)));
+            let is_known = self.believed.is_some_and(|(known, at)| {
+                rate >= USUAL_PART_MIN * known && now - at < REPORTED_FOR
+            });
+            if queue >= LONG_QUEUE || is_known || self.is_configured {
+                self.believed = self.measured;
+            }
         }
     }
 
@@ -123,6 +172,7 @@ impl LinkCapacity {
         if now - jam.since >= JAM_TIME {
             let rate = (delivered - jam.before) as f64 / (now - jam.since).as_secs_f64();
             (self.jammed, *jam) = (Some((rate.max(self.rate_min), now)), fresh());
+            self.proven = (self.proven(now).min(rate), now);
         }
     }
 }
@@ -147,6 +197,30 @@ mod tests {
             capacity.review_jam(true, ms % gap_ms == 0, 1000 * ms, Duration::from_millis(ms));
         }
         capacity.get(Duration::from_secs(2 + later_s))
+    }
+
+    /// The estimate after a link that nobody has configured has delivered 10 MB/s for five seconds, and then
+    /// each of these rates for half a second, behind such a queue.
+    fn after_queues(spells: &[(u64, u64)]) -> u64 {
+        let (mut capacity, mut delivered) = (LinkCapacity::new(&Tuning::default(), 1000), 0);
+        let spells = [(10, 0); 10].into_iter().chain(spells.iter().copied());
+        let mut now = Duration::ZERO;
+        for (mb_per_s, queue_ms) in spells.flat_map(|it| [it; 50]) {
+            now += Duration::from_millis(10);
+            delivered += mb_per_s * 10_000;
+            capacity.on_delivered(mb_per_s * 10_000, now);
+            capacity.review(Duration::from_millis(queue_ms), delivered, now);
+        }
+        capacity.get(now) / 1_000_000
+    }
+
+    #[test]
+    fn a_short_queue_shows_no_new_low_and_no_queue_less_than_the_link_has_carried() {
+        assert_eq!(after_queues(&[(10, 50)]), GIGABIT / 1_000_000);
+        assert_eq!(after_queues(&[(40, 150)]), 40);
+        assert_eq!(after_queues(&[(40, 150), (0, 0), (20, 50)]), 43);
+        assert_eq!(after_queues(&[(40, 150), (0, 0), (36, 50)]), 36);
+        assert_eq!(after_queues(&[(2, 150)]), 10);
     }
 
     #[test]
