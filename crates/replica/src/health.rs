@@ -8,8 +8,10 @@ use crate::{
     average::Average,
     context::Context,
     exits::Exits,
+    link_health::LinkHealth,
     log::Log,
     message::{Cause, Standing, Wait},
+    mode::Mode,
     placement::Map,
 };
 
@@ -26,6 +28,10 @@ const CAUGHT_UP: Duration = Duration::from_millis(150);
 /// A worker that has made no progress for this long has hung. Members lose about as much by a change of their
 /// gateway or of the leader, so waiting longer could only cost more.
 const HUNG_AFTER: Duration = Duration::from_millis(200);
+/// A certificate takes a longer way than its block, so the block is overdue this long after it.
+const BLOCK_OVERDUE_AFTER: Duration = Duration::from_millis(60);
+/// No fault of one machine keeps most gateways late for this long, since the lead and the members move sooner.
+const OVERLOADED_AFTER: Duration = Duration::from_millis(1500);
 /// Nor should a replica be used that has known no leader for longer than an election explains.
 const LEADERLESS_MAX: Duration = Duration::from_secs(1);
 /// The longest that an election waits for a peer's recovery round.
@@ -36,8 +42,12 @@ pub(crate) struct Health {
     /// How long execution, the disk or this thread have been keeping work waiting.
     lag: Average,
     slow_until: Duration,
+    barred_until: Duration,
     is_hung: bool,
     backlogged_since: Option<Duration>,
+    pub(crate) link: LinkHealth,
+    /// For how long most gateways have been late, whoever led, less the time since in which they were not.
+    late_for: Duration,
     pub(crate) exits: Exits,
     /// What its own gateway sees of the leader.
     pub(crate) wait: Wait,
@@ -71,6 +81,7 @@ impl Health {
         &mut self,
         lateness: Duration,
         certified: Height,
+        mode: &Mode,
         log: &Log,
         cx: &Context<'_>,
     ) {
@@ -100,10 +111,34 @@ impl Health {
         let (own, median) = (self.lag(), lags.get(lags.len() / 2));
         self.is_hung =
             self.is_stuck(certified, log, cx) && median.is_some_and(|it| *it <= SLOW_LAG);
-        if self.is_hung || own > SLOW_LAG && median.is_some_and(|median| own / 4 > *median) {
-            self.avoid_leading(now);
+        let leads = mode.voter().is_some_and(|it| it.as_leader().is_some());
+        self.review_link(mode.voter().is_some(), leads, log, cx);
+        let is_outlier = own > SLOW_LAG && median.is_some_and(|median| own / 4 > *median);
+        if self.is_hung || is_outlier || self.link.is_thin(now) && !leads {
+            self.slow_until = now + SLOW_HOLD;
         }
         self.slack = median.map_or(Duration::ZERO, |median| own.min(*median)) * SLACK_LAGS;
+    }
+
+    fn review_link(&mut self, is_voting: bool, leads: bool, log: &Log, cx: &Context<'_>) {
+        let elapsed = cx.tuning.heartbeat_interval;
+        self.late_for = match are_most_late(cx) {
+            true => (self.late_for + elapsed).min(2 * OVERLOADED_AFTER),
+            false => self.late_for.saturating_sub(elapsed),
+        };
+        let due = self.certified.iter().rfind(|(at, _)| cx.now - *at >= BLOCK_OVERDUE_AFTER);
+        let lacks_blocks = due.is_some_and(|(_, height)| *height > log.chain().end().height);
+        // A replica that is short of processor time is late to read its links. And while the other gateways are
+        // late, every follower's link carries less.
+        let is_shared = if leads { self.is_overloaded() } else { !self.late_for.is_zero() };
+        let is_excused = !is_voting || self.lag() > SLOW_LAG || is_shared;
+        self.link.review(elapsed, lacks_blocks, is_excused, cx);
+    }
+
+    /// Whether members send more than the cluster carries. Every replica is then slow from time to time, and a
+    /// change of the leader or of a gateway only adds a backlog that must be sent again.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.late_for >= OVERLOADED_AFTER
     }
 
     /// Whether its own workers keep it from answering members, or from cutting blocks.
@@ -122,9 +157,14 @@ impl Health {
         is_left_behind || is_disk_stuck || has_lasted(self.backlogged_since)
     }
 
-    /// Has it count as slow until after the next heartbeat.
+    /// Its clock has gained. It counts as slow until after the next heartbeat, whatever the load.
     pub(crate) fn avoid_leading(&mut self, now: Duration) {
-        self.slow_until = self.slow_until.max(now + SLOW_HOLD);
+        (self.slow_until, self.barred_until) = (now + SLOW_HOLD, now + SLOW_HOLD);
+    }
+
+    /// Whether it should not lead, even if no other replica would carry more.
+    pub(crate) fn is_barred(&self, now: Duration) -> bool {
+        now < self.barred_until
     }
 
     pub(crate) fn lag(&self) -> Duration {
@@ -183,4 +223,11 @@ impl Health {
         ids.sort_by_cached_key(|id| (strikes(*id), map.worst_floor(*id).as_millis(), *id));
         ids
     }
+}
+
+/// Whether the work of half of the other gateways is late, whoever is at fault.
+pub(crate) fn are_most_late(cx: &Context<'_>) -> bool {
+    let waits = cx.peers.live(cx.now).map(|(_, it)| it.wait);
+    let late = waits.filter(|it| matches!(it, Wait::InQueue | Wait::InPipeline)).count();
+    late > 0 && late + 1 >= cx.quorum()
 }

@@ -575,6 +575,12 @@ impl Peers {
         Some(*self.peers[id].round_trips.front()? - self.round_trip(id)?)
     }
 
+    /// The same for the better of the last two, which leaves out a heartbeat that was late by itself.
+    pub(crate) fn standing_queue_time(&self, id: ReplicaId) -> Duration {
+        let recent = self.peers[id].round_trips.iter().take(2).min();
+        recent.zip(self.round_trip(id)).map_or(Duration::ZERO, |(recent, least)| *recent - least)
+    }
+
     /// The least round trip, but a peer that is not measured yet is taken to be far.
     pub(crate) fn round_trip_or_far(&self, id: ReplicaId) -> Duration {
         self.round_trip(id).unwrap_or(UNMEASURED)

@@ -6,7 +6,9 @@
 //! | It waits | That counts against the leader | As with |
 //! |---|---|---|
 //! | in the pipeline | unless the workers of a majority lag, most links are as full as its own, or it is still sending a large block | lost or trickling blocks or batches, a hung thread, followers that cannot certify |
-//! | in the leader's queue | only if the followers are half idle, and have twice its executor or its link | a slow uplink or executor, but no overload of the whole cluster |
+//! | in the leader's queue | only if the followers are half idle, and it lags far more or has half their executor or link | a slow uplink or executor, but no overload of the whole cluster |
+//!
+//! The fault must last, unless the peers have already found the leader's [link](crate::link_health) thin.
 //!
 //! One gateway is no majority, and a member can lengthen only the queue. Some faults of all replicas still look
 //! like a fault of the leader, so one that has done no better than its predecessors gets three times as long
@@ -19,7 +21,7 @@ use kestrel_types::{ReplicaId, ReplicaSet};
 use crate::{
     average::Rate,
     context::Context,
-    health::Health,
+    health::{Health, are_most_late},
     log::Chain,
     message::{Forward, Heartbeat, Wait},
 };
@@ -81,7 +83,8 @@ impl Fitness {
             false => Duration::ZERO,
         };
         let predecessors = if is_proven { 0 } else { health.exits.unfit().min(TRIPLINGS_MAX) };
-        self.at_fault_for >= UNFIT_AFTER * 3u32.pow(predecessors as u32)
+        let is_plain = predecessors == 0 && health.link.is_confirmed_thin() && are_most_late(cx);
+        is_plain || self.at_fault_for >= UNFIT_AFTER * 3u32.pow(predecessors as u32)
     }
 
     fn is_at_fault(&self, is_full: bool, chain: &Chain, health: &Health, cx: &Context<'_>) -> bool {
@@ -90,7 +93,7 @@ impl Fitness {
         let follows =
             |it: &&Heartbeat| it.follows == Some(term) || it.term == term && it.wait != Wait::Idle;
         let followers = Vec::from_iter(cx.peers.live(cx.now).map(|(_, it)| it).filter(follows));
-        let is_bottleneck = self.is_bottleneck(&followers, chain, cx);
+        let is_bottleneck = self.is_bottleneck(&followers, chain, health, cx);
         // A full queue that moves refuses probes too.
         let is_overloaded = (is_full && !is_bottleneck && self.ordered.get(cx.now) > 0)
             || (cx.now < cx.uplink.large_until() && !is_bottleneck)
@@ -112,24 +115,30 @@ impl Fitness {
             || theirs.into_iter().all(|it| it == Some(true))
     }
 
+    /// Whether the median follower's executor could do far more than the leader orders.
+    pub(super) fn are_followers_half_idle(&self, cx: &Context<'_>) -> bool {
+        let rates = || cx.peers.live(cx.now).map(|(_, it)| it.capacity.mean_rate / ADVANTAGE);
+        2 * rates().filter(|rate| *rate > self.ordered.get(cx.now)).count() > rates().count()
+    }
+
     /// Whether the median follower, if it led, would order far more than this leader does.
-    fn is_bottleneck(&self, followers: &[&Heartbeat], chain: &Chain, cx: &Context<'_>) -> bool {
+    fn is_bottleneck(
+        &self,
+        followers: &[&Heartbeat],
+        chain: &Chain,
+        health: &Health,
+        cx: &Context<'_>,
+    ) -> bool {
         let most_exceed = |own: u64, theirs: fn(&Heartbeat) -> u64| {
             2 * followers.iter().filter(|it| theirs(it) > own).count() > followers.len()
         };
-        most_exceed(self.ordered.get(cx.now), |it| it.capacity.mean_rate / ADVANTAGE)
-            && (most_exceed(chain.execution().peak(), |it| it.capacity.mean_rate / ADVANTAGE)
+        self.are_followers_half_idle(cx)
+            && (health.is_slow(cx.now)
+                || most_exceed(chain.execution().peak(), |it| it.capacity.mean_rate / ADVANTAGE)
                 || most_exceed(cx.uplink.throughput_max(cx.now), |it| {
                     it.link.rate / LINK_ADVANTAGE
                 }))
     }
-}
-
-/// Whether the work of half of the other gateways is late, whoever is at fault.
-pub(super) fn are_most_late(cx: &Context<'_>) -> bool {
-    let waits = cx.peers.live(cx.now).map(|(_, it)| it.wait);
-    let late = waits.filter(|it| matches!(it, Wait::InQueue | Wait::InPipeline)).count();
-    late > 0 && late + 1 >= cx.quorum()
 }
 
 /// Whether blocks still become final, and half of the followers' links have filled without beating the leader's.

@@ -5,10 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{Claim, Height, ReplicaId};
 
-use super::fitness::{Fitness, are_most_late};
+use super::fitness::Fitness;
 use crate::{
     context::Context,
-    health::Health,
+    health::{Health, are_most_late},
     log::Chain,
     message::{Cause, Standing},
     placement::Map,
@@ -55,13 +55,13 @@ impl Handover {
     }
 
     /// Runs at every heartbeat. `keeps_up` says whether a follower has been sent the whole log, and
-    /// has been taking what was sent. `is_full` says whether the leader refuses batches.
+    /// has been taking what was sent. `is_full` says whether the leader has such a queue that it refuses batches.
     pub(crate) fn review(
         &mut self,
         map: &Map,
         chain: &Chain,
         keeps_up: impl Fn(ReplicaId) -> bool,
-        is_full: bool,
+        (has_queue, is_full): (bool, bool),
         health: &Health,
         cx: &Context<'_>,
     ) -> Verdict {
@@ -93,7 +93,11 @@ impl Handover {
         if expects_a_return(cx) {
             self.restart_until = now + CONFIRM_FOR;
         }
-        let better = better_leader(map, health, cx);
+        // Leading takes work, so under overload any leader lags. Its fitness then says whether another would do better.
+        let is_busy = has_queue && !health.is_hung() && !self.fitness.are_followers_half_idle(cx);
+        let must_go = health.is_draining() || health.is_barred(now);
+        let may_go = must_go || !(is_busy || health.is_overloaded());
+        let better = better_leader(map, health, cx).filter(|_| may_go);
         self.is_placed = better.is_none() && map.is_complete();
         let Some(to) = better else {
             self.misplaced_for = self.misplaced_for.saturating_sub(elapsed);
@@ -174,8 +178,11 @@ fn better_leader(map: &Map, health: &Health, cx: &Context<'_>) -> Option<Replica
     if health.is_draining() {
         return successor(map, health, cx);
     }
-    // The round trips of a replica that was unfit may show only its queue, and the lead would chase them.
-    let unfit = Vec::from_iter(cx.peers.others().filter(|id| health.exits.is_unfit(*id, cx.now)));
+    // The round trips of a replica that is or was unfit may show only its queue, and the lead would chase them.
+    let is_out =
+        |id| cx.peers.live_heartbeat(id, cx.now).is_some_and(|it| it.is_slow && !it.is_serving);
+    let is_unfit = |id: &ReplicaId| is_out(*id) || health.exits.is_unfit(*id, cx.now);
+    let unfit = Vec::from_iter(cx.peers.others().filter(is_unfit));
     let gain_min = if unfit.is_empty() { GAIN_MIN } else { GAIN_MIN_FOR_A_WHILE };
     let map = &unfit.into_iter().fold(map.clone(), Map::without);
     let best = *health.successors(map, cx).first().filter(|best| **best != me)?;

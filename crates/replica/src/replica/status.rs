@@ -125,6 +125,7 @@ impl Replica {
             && self.recency.current_at().is_some()
             && !self.health.is_leaderless(now)
             && !self.health.is_hung()
+            && !self.health.link.is_thin(now)
             && !self.health.is_behind(self.log.chain().final_height())
             && !self.gateway.is_stalled(now)
     }

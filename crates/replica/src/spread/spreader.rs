@@ -11,6 +11,7 @@ use crate::{
     context::Context,
     flow::time_for,
     interface::{Notice, SpreadStep},
+    link_health::queued_peers,
     message::{Forward, Holders, LinkLoad, Message},
     placement::Map,
 };
@@ -42,6 +43,8 @@ const LEADER_QUEUE_MAX: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct Spreader {
     map: Option<Map>,
+    /// Followers would wait for its copies, so it sends and carries none while its link is [thin](crate::link_health).
+    pub(crate) is_link_thin: bool,
     /// It is in debt while this gateway's bytes would take more than its share of the leader's link.
     unspread: TokenBucket,
     forwarded: Rate,
@@ -80,7 +83,9 @@ impl Spreader {
         let (rate, forwarded) = (cx.uplink.capacity(cx.now), self.forwarded.get(cx.now));
         let used = cx.uplink.copies.get(cx.now) + if leads { 0 } else { forwarded };
         let spare = (usable(cx) as u64).saturating_sub(used);
-        let open = cx.peers.others().filter(|peer| is_open(*peer, cx)).collect();
+        let queued = queued_peers(cx);
+        let can_reach = |peer: &ReplicaId| is_open(*peer, cx) && !queued.contains(*peer);
+        let open = cx.peers.others().filter(|_| !self.is_link_thin).filter(can_reach).collect();
         let demand = self.offloaded.get(cx.now) + forwarded / IDLE_DEMAND_DIVISOR;
         let others = cx.peers.live(cx.now).map(|(_, it)| it.link.demand);
         let demands = others.fold(demand, u64::saturating_add);
@@ -104,7 +109,7 @@ impl Spreader {
             let most = self.own_until.max(now + FIRST_COPY_QUEUE_MAX + step);
             self.own_until = (self.own_until.max(now) + step).min(most);
         }
-        if size == 0 || !self.pays(size, leader, cx) {
+        if size == 0 || self.is_link_thin || !self.pays(size, leader, cx) {
             return *holders;
         }
         let own = Queue { length: self.own_until.saturating_sub(now), step };

@@ -108,6 +108,21 @@ fn an_overload_of_all_executors_or_all_disks_moves_no_lead() {
     }
 }
 
+/// Whoever leads has the most to do, and so the slowest syncs.
+#[test]
+fn an_overload_in_which_every_leader_lags_moves_no_lead() {
+    let mut cluster = Cluster::with(setup());
+    cluster.sites.iter_mut().for_each(|it| it.request_time = MS / 10);
+    let usual = cluster.sites[0].sync_time;
+    let slow_the_leader = |it: &mut Cluster| {
+        let leader = it.leader(1);
+        for (id, site) in it.sites.iter_mut().enumerate() {
+            site.sync_time = if Some(id) == leader { 150 * MS } else { usual };
+        }
+    };
+    assert_eq!(elections(&mut cluster, 6, slow_the_leader), 0);
+}
+
 /// Every site has 10 Mbit/s for a minute.
 fn overload_all_links(setup: Setup, elections_max: u64) {
     let mut cluster = Cluster::with(setup);

@@ -15,6 +15,7 @@ mod one_failure;
 mod overload;
 mod seed;
 mod spread;
+mod thin_link;
 
 use std::time::Duration;
 
