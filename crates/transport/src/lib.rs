@@ -13,7 +13,7 @@
 //!
 //! | The site's uplink | A group is | It is lost, at 1% loss | Parity for 1, 9 and 64 datagrams |
 //! |---|---|---|---|
-//! | is under half full, and carries under 32 MB/s of datagrams | what leaves at one moment | once in 10^10 | 5, 6, 11 |
+//! | is under half full | what leaves at one moment | once in 10^10 | 5, 6, 11 |
 //! | is fuller | what leaves in about 8 ms | once in 10^5 at most | from 2, 3, 7 |
 //!
 //! An outage takes a whole group. So once outages have been seen, there is parity enough to restore a

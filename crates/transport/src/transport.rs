@@ -18,9 +18,8 @@ use crate::{
 const UPLINK_SHARE: f64 = 0.5;
 /// That is averaged over this long, which spans several blocks.
 const UPLINK_MEMORY: Duration = Duration::from_millis(20);
-/// A datagram takes a system call at each end. So a site that sends more than this on all its lossy paths together
-/// uses the streams, which are far cheaper. A new leader's backlog may exceed it for a moment. Copies and ample
-/// parity get only what the messages leave of it.
+/// A datagram takes a system call at each end. So a site that sends more than this to all its peers
+/// together uses the streams, which are far cheaper. A new leader's backlog may exceed it for a moment.
 const DATAGRAM_BYTES_PER_SECOND_MAX: f64 = 32e6;
 const DATAGRAM_BURST_BYTES: f64 = 8e6;
 /// The shares of a token bucket that may be used up. Originals and the least parity come first, and then
@@ -54,8 +53,6 @@ pub struct Transport {
     /// By id. The replica's own entry stays empty.
     peers: ReplicaMap<Peer>,
     uplink: TokenBucket,
-    /// The same for what datagrams may take of the processor.
-    datagrams: TokenBucket,
     /// It is in debt while the site sends too much for datagrams.
     system_calls: TokenBucket,
     losses: Losses,
@@ -73,21 +70,11 @@ struct Peer {
 impl Transport {
     /// For replica `id`, whose site can send `uplink_bytes_per_second` to all the others together.
     pub fn new(id: ReplicaId, replicas: ReplicaSet, uplink_bytes_per_second: u64) -> Self {
-        let [uplink, datagrams] =
-            [UPLINK_SHARE * uplink_bytes_per_second as f64, DATAGRAM_BYTES_PER_SECOND_MAX].map(
-                |rate| TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE),
-            );
+        let rate = UPLINK_SHARE * uplink_bytes_per_second as f64;
+        let uplink = TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
         let peers = replicas.map(|_| Peer::default());
         let system_calls = TokenBucket::new(DATAGRAM_BYTES_PER_SECOND_MAX, DATAGRAM_BURST_BYTES);
-        Self {
-            id,
-            peers,
-            uplink,
-            datagrams,
-            system_calls,
-            losses: Losses::default(),
-            outputs: Vec::new(),
-        }
+        Self { id, peers, uplink, system_calls, losses: Losses::default(), outputs: Vec::new() }
     }
 
     /// Makes room for a peer, unless it has some.
@@ -131,7 +118,7 @@ impl Transport {
         let message = sender.number(message);
         let has_room =
             path.as_ref().is_some_and(|path| holds(&path.allowance, now, size, ORIGINAL_SHARE));
-        self.system_calls.charge(now, if is_redundant { size as f64 } else { 0.0 });
+        self.system_calls.charge(now, size as f64);
         self.system_calls.limit_debt(DATAGRAM_BURST_BYTES / 2.0);
         let is_affordable = self.system_calls.left(now) > 0.0;
         let by_datagram = match class {
@@ -150,7 +137,7 @@ impl Transport {
             path.light.charge(now, size as f64);
             path.light.limit_debt(path.light.depth());
         }
-        self.charge(now, to, size, is_redundant);
+        self.charge(now, to, size);
         let is_light = self.path(to).is_some_and(|path| path.light.left(now) > 0.0);
         let is_relayed = class == Class::Signal || is_light || outage > Some(Duration::ZERO);
         for fragment in fragments.into_iter().flatten() {
@@ -282,16 +269,14 @@ impl Transport {
     /// A group is closed as soon as there is room for ample parity. Until then it grows, and so needs
     /// a smaller share of parity, but a loss in it waits longer.
     fn close_group_if_due(&mut self, now: Duration, to: ReplicaId) {
-        let (outage, budgets) = (self.outage(now, to), [self.uplink, self.datagrams]);
+        let (outage, uplink) = (self.outage(now, to), self.uplink);
         let path = self.path_mut(to);
         let Some(opened_at) = path.encoder.opened_at() else { return };
         let Some(outage) = outage else { return path.close_group(now, Duration::ZERO, 0) };
         let originals = path.encoder.originals();
         let size = path.encoder.shard_bytes() + DATAGRAM_OVERHEAD_BYTES;
         let on_path = |share| room(&path.allowance, now, share) / size;
-        let affordable = |share| {
-            budgets.iter().map(|it| room(it, now, share) / size).fold(on_path(share), usize::min)
-        };
+        let affordable = |share| on_path(share).min(room(&uplink, now, share) / size);
 
         let for_outage = if outage.is_zero() { 0 } else { originals };
         let ample = parity_for(originals, RESIDUAL_AMPLE).max(3 * for_outage + PROMPT_PARITY_MIN);
@@ -306,7 +291,7 @@ impl Transport {
             return;
         };
         path.close_group(now, outage, parity);
-        self.charge(now, to, parity * size, true);
+        self.charge(now, to, parity * size);
     }
 
     /// The peer that is least out of the way, among those whose paths have room.
@@ -335,24 +320,18 @@ impl Transport {
     fn send_copy(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
         let (size, outage) = (fragment.size(), self.outage(now, peer).unwrap_or_default());
         if self.path(peer).is_some_and(|it| holds(&it.allowance, now, size, COPY_SHARE))
-            && (fragment.class == Class::Signal
-                || [&self.uplink, &self.datagrams]
-                    .iter()
-                    .all(|it| holds(it, now, size, COPY_SHARE)))
+            && (fragment.class == Class::Signal || holds(&self.uplink, now, size, COPY_SHARE))
         {
-            self.charge(now, peer, size, true);
+            self.charge(now, peer, size);
             self.path_mut(peer).push_copy(now, outage, fragment);
         }
     }
 
     /// Messages on the stream are charged too. A load that the path cannot carry then stays on the
     /// stream, and does not move to and fro.
-    fn charge(&mut self, now: Duration, peer: ReplicaId, bytes: usize, is_redundant: bool) {
+    fn charge(&mut self, now: Duration, peer: ReplicaId, bytes: usize) {
         let path = self.peers[peer].path.as_mut().map(|path| &mut path.allowance);
-        for bucket in iter::once(&mut self.uplink)
-            .chain(path)
-            .chain(is_redundant.then_some(&mut self.datagrams))
-        {
+        for bucket in iter::once(&mut self.uplink).chain(path) {
             bucket.charge(now, bytes as f64);
             // An overload should soon be forgotten.
             bucket.limit_debt(bucket.depth());

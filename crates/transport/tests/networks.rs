@@ -229,45 +229,6 @@ fn a_site_that_sends_more_than_datagrams_can_afford_uses_its_streams_to_every_pe
     assert!(network.datagram_bytes < 500 * 800, "{}", network.datagram_bytes);
 }
 
-/// Each datagram is a system call, and ample parity for every burst would double their number.
-#[test]
-fn parity_gives_way_on_a_site_that_sends_nearly_as_much_as_datagrams_can_afford() {
-    let linked = |from: usize| {
-        let mut transport = Transport::new(id(from), ReplicaSet::first(7), GIGABIT);
-        for to in (0..7).filter(|to| *to != from) {
-            transport.set_path(id(to), Some(ESTIMATE));
-            for class in CLASSES {
-                transport.set_outbound(id(to), class, Some(key(from, to, class)));
-            }
-        }
-        transport
-    };
-    let signal = |sender: &mut Transport, to: usize| {
-        sender.send(Duration::ZERO, id(to), Class::Signal, vec![0; 10].into());
-        let datagram =
-            |it| if let Output::Datagram { bytes, .. } = it { Some(bytes) } else { None };
-        sender.poll(Duration::ZERO).into_iter().find_map(datagram).unwrap()
-    };
-    let hear = |receiver: &mut Transport, from: usize, datagram: &[u8]| {
-        receiver.on_datagram(Duration::ZERO, id(from), datagram, |_| true, &mut Vec::new());
-    };
-    let mut site = linked(0);
-    let greetings = Vec::from_iter((1..7).map(|peer| (peer, signal(&mut site, peer))));
-    for (from, greeting) in greetings {
-        let mut peer = linked(from);
-        hear(&mut peer, 0, &greeting);
-        let [first, _lost, third] = [(); 3].map(|()| signal(&mut peer, 0));
-        [first, third].iter().for_each(|it| hear(&mut site, from, it));
-    }
-    let mut send_for_a_ms = |ms| {
-        (1..7).for_each(|to| site.send(ms * MS, id(to), Class::Ordered, vec![0; 4000].into()));
-        let size = |it| if let Output::Datagram { bytes, .. } = it { bytes.len() } else { 0 };
-        site.poll(ms * MS).into_iter().map(size).sum::<usize>()
-    };
-    let bytes_per_ms = (0..400).map(&mut send_for_a_ms).skip(100).sum::<usize>() / 300;
-    assert!((24_000..36_000).contains(&bytes_per_ms), "{bytes_per_ms}");
-}
-
 /// Headers take 6% of the datagrams.
 #[test]
 fn a_busy_path_pays_an_eighth_more_for_parity() {
