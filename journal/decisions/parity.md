@@ -1,6 +1,6 @@
 # Parity in place of copies
 
-**Status:** current.
+**Status:** partly replaced by [thin links](thin-links.md), which confines it to the paths that lose packets.
 
 **Summary:** While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages.
 

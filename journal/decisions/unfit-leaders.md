@@ -1,6 +1,6 @@
 # One judgement of the leader
 
-**Status:** current.
+**Status:** partly replaced by [thin links](thin-links.md).
 
 **Summary:** Gateways report where their work waits, and a leader makes way when most wait too long and another could do better. That replaces six timers. A replica that has lost the lead waits three times as long each time.
 

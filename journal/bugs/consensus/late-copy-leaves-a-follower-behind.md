@@ -1,0 +1,20 @@
+# In a fast drain, one late copy left a follower behind
+
+**Status:** fixed. A follower that cannot execute as fast as the majority still falls behind.
+
+## How it showed
+
+A blackout on separate machines found it. The backlog drained at up to 550,000 operations a second, and two followers fell into catching up. One had given up 38 MB of appends in the second before.
+
+## Cause
+
+This is from that counter and the code. A follower waits 250 ms for a late copy, and the appends behind it have 32 MiB of room. At 130 MB a second that room is full before it has asked.
+The appends that it then drops must come again from the leader, which keeps only half a second of such a load.
+
+## Fix
+
+It asks as soon as 8 MiB have queued behind the append. The blackout was not repeated on separate machines.
+
+## Test
+
+`a_follower_asks_for_a_copy_while_it_has_room_for_the_appends_of_a_round_trip`.
