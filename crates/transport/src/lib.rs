@@ -7,7 +7,7 @@
 //!
 //! Messages are numbered, so that the first copy to arrive counts, whichever way it came. While the
 //! network loses nothing they take the stream, and only signals go as datagrams too. Gaps among
-//! those show when it begins to lose packets. From then on messages go as datagrams, in fragments,
+//! those show when it begins to lose packets. From then on messages on the paths that lose go as datagrams, in fragments,
 //! and each group of datagrams is followed by Reed-Solomon parity, from which the receiver restores
 //! those that are lost.
 //!
