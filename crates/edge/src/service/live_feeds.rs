@@ -1,5 +1,5 @@
-//! What all feeds that keep up with the log share: a thread that groups each new block by member, and a task
-//! that wakes them.
+//! What all feeds that keep up with the log share: a thread that groups each new block by member, and wakes
+//! them. That work grows with the whole cluster's load, so no lane does any of it.
 //!
 //! Entries wait for the stream watcher's tick. An event may need an answer, so it wakes its members'
 //! feeds sooner, and no others. A page costs as much as a hundred events in it, so those members take turns,
@@ -23,7 +23,8 @@ use kestrel_store::history::FeedNews;
 use kestrel_types::{Height, MemberId};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    runtime,
+    sync::watch,
     time::{Instant, sleep},
 };
 
@@ -107,12 +108,18 @@ struct Follower {
 
 impl LiveFeeds {
     pub(super) fn start(gateway: &Gateway, watcher: Arc<StreamWatcher>) -> Arc<Self> {
-        let (jobs, queue) = mpsc::channel(1);
         let feeds = Arc::new(Self::new());
-        let (history, followers) = (gateway.history().clone(), feeds.followers.clone());
-        let run = move || work(&history, &followers, queue);
+        let mut ticks = watcher.cleared();
+        let waking = feeds.clone().keep_waking(gateway.clone(), watcher);
+        let until_stopped = async move {
+            tokio::select! {
+                _ = waking => {}
+                _ = ticks.wait_for(|_| false) => {}
+            }
+        };
+        let runtime = runtime::Builder::new_current_thread().enable_time().build();
+        let run = move || runtime.expect("it needs no file").block_on(until_stopped);
         thread::Builder::new().name("feeds".into()).spawn(run).expect("a thread can be started");
-        tokio::spawn(feeds.clone().keep_waking(gateway.clone(), watcher, jobs));
         feeds
     }
 
@@ -151,7 +158,6 @@ impl LiveFeeds {
         self: Arc<Self>,
         gateway: Gateway,
         watcher: Arc<StreamWatcher>,
-        jobs: mpsc::Sender<oneshot::Sender<FeedNews>>,
     ) -> Option<()> {
         let (mut archived, mut ticks) = (gateway.archived(), watcher.cleared());
         let (mut pruned_at, mut event_at) = (Instant::now(), None::<Instant>);
@@ -181,9 +187,7 @@ impl LiveFeeds {
                 (gateway.history().newest_event() > followers.cleared, is_followed)
             };
             if is_followed && (has_events || tick > *self.ticked.borrow()) {
-                let (sender, news) = oneshot::channel();
-                jobs.send(sender).await.ok()?;
-                let news = news.await.ok()?;
+                let news = self.news(gateway.history());
                 // The final state is known to hold a block only once the archive has reported it.
                 archived.clone().wait_for(|it| *it >= news.newest).await.ok()?;
                 if news.keys_changed_at > swept && !watcher.has_cleared(news.keys_changed_at) {
@@ -196,6 +200,19 @@ impl LiveFeeds {
             self.ticked.send_if_modified(|it| mem::replace(it, tick) != tick);
             has_queue = self.followers.lock().give_turns(Instant::now());
         }
+    }
+
+    fn news(&self, history: &History) -> FeedNews {
+        let mut followers = self.followers.lock();
+        if mem::take(&mut followers.has_changed) {
+            let with_entries = followers.members.iter().filter(|(_, it)| it.entries.is_some());
+            match followers.members.is_empty() {
+                true => history.unfollow(),
+                false => history.follow(with_entries.map(|(member, _)| *member)),
+            }
+        }
+        drop(followers);
+        history.feed_news()
     }
 }
 
@@ -338,25 +355,6 @@ impl Followers {
             self.has_changed |= is_gone || unread.is_some();
             !is_gone
         });
-    }
-}
-
-fn work(
-    history: &History,
-    followers: &Mutex<Followers>,
-    mut jobs: mpsc::Receiver<oneshot::Sender<FeedNews>>,
-) {
-    while let Some(to) = jobs.blocking_recv() {
-        let mut followers = followers.lock();
-        if mem::take(&mut followers.has_changed) {
-            let with_entries = followers.members.iter().filter(|(_, it)| it.entries.is_some());
-            match followers.members.is_empty() {
-                true => history.unfollow(),
-                false => history.follow(with_entries.map(|(member, _)| *member)),
-            }
-        }
-        drop(followers);
-        _ = to.send(history.feed_news());
     }
 }
 

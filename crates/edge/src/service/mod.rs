@@ -19,7 +19,7 @@
 //! statement  an account's statement
 //! readers   the threads that read the history, at which members take turns
 //! feed      the history as it grows
-//! live feeds  the thread that reads their pages, and the task that wakes them for events
+//! live feeds  the thread that takes their events from each block, and wakes them
 //! event queue  the events that wait for a feed which a lane serves
 //! continuity  whether this is the ledger that a caller's timeline or token is of
 //! cursor    where a feed or a statement goes on, and in which timeline
