@@ -64,6 +64,20 @@ These runs alternated, with the same generator. The machine's load average was 1
 **Neither target is shown to be met.** In the run of 680 ms, the p99 was about 240 before the kill, and a repeat has waited that long when its member moves. The gain at 240,000 is within the noise.
 There the cores are full at any interval: with a backoff of 100 to 300 ms, the seven replicas take 17 cores and the generator and the proxy 5.7. The backoff then does what it should, and only less work for each operation, or more cores, can shorten it.
 
+## The first lane
+
+In every trace the first lane had the longest queues, up to three times the others', and was the last to drain. Besides its connections it went through every event of the whole cluster, to fill the feeds' queues, and the beat waited behind that.
+The thread that groups each block for the feeds now does so too, which also saves two hand-overs for each block.
+
+| Three replicas on 12 cores, 900 members, 150,000 a second, alternately | On the first lane | On the feeds' thread |
+|---|---|---|
+| The worst site's p99, ms | 99; 102; 91 | 90; 96; 88 |
+| The longest wait, ms | 148; 124; 127 | 104; 116; 104 |
+| A whole payment's p99, ms | 214; 210; 192 | 192; 196; 186 |
+| Cores of all lanes and of the feeds' threads | 3.48; 3.16; 3.20 | 3.14; 3.10; 3.54 |
+
+The runs of the last section are from before this change.
+
 ## The roofline of a gateway
 
 One replica with 1,430 members at 100,000 signed operations a second has a gateway's share of 700,000, at an interval of 20 ms. It reads 28,800 messages a second, and writes as many responses and up to 6,250 pages. Its lanes take 2.1 cores, or 73 µs for each message with its 3.5 operations and 5 events.
