@@ -29,7 +29,7 @@ The gateway keeps this count, and not the client, because it knows when an overl
 ## In an overload
 
 While the leader's queue is over 100 ms, [repeats do more harm than the lag](../bugs/clients/overloads-that-drain-too-slowly.md). But a straggler that says nothing stops serving at 500 ms, loses its members with their backlogs, recovers, and gets them back.
-So it now says that it is slow at 450 ms, with the same holds, which end with the overload. A client whose oldest batch has waited over 600 ms sends only its new batches elsewhere. This part is tested by its rules and by the simulator's overloads, and was not run on real processes.
+So it now says that it is slow at 450 ms, with the same holds, which end with the overload. A client whose oldest batch has waited over 600 ms sends only its new batches elsewhere. This part is tested by its rules and by the simulator's overloads, of which 331 were run and passed. It was not run on real processes.
 
 ## The spare's word
 
@@ -66,5 +66,8 @@ We did not have the gateway say that it is slow when its sockets retransmit. A f
 
 ## What is left
 
+- Among 10,000 members at 100,000 operations a second, a starved gateway cost 1,024 ms (1,111), against 1,610 (2,360) before. That is one run each on 24 cores, where a killed one costs about 590. We did not trace it.
+  By calculation its members leave 200 to 400 ms later than a killed gateway's, since a crowd allows a batch 200 ms more.
+- A capped disk and a thin link were not run on real processes with these rules. The simulator has a slow executor.
 - A crowded gateway's keep-alives are too rare for the ping to help, and its members wait 470 ms before they leave for silence alone. So with 1,000 members or more, a gateway that loses packets can still cost over 600 ms.
 - A gateway whose threads for members are starved, and no others, does not say that it is slow. A spare that takes in a crowd looks the same, and must not say so.

@@ -75,9 +75,19 @@ With 10,000 members at 100,000 operations a second, on 24 cores and through the 
 
 | | Longest wait | Worst site's p99 | Moves |
 |---|--:|--:|--:|
-| As it was | 760 (820) | 645 | 1,438 |
-| All of this page, without scattering | 873 (840) | 743 | 1,510 |
-| With it | 553 (484) | 399 | 1,429 |
+| As it was | 760, 1,115 | 645, 901 | 1,438, 1,653 |
+| All of this page, without scattering | 873, 1,901 | 743, 1,105 | 1,510, 2,208 |
+| With it | 553, 769, 681 | 399, 612, 404 | 1,429 in each |
+| With the gateway's changes for a crowd too | 586 | 402 | 1,429 |
+| At 200,000 a second: as it was | 1,158 | 1,027 | 1,438 |
+| With both | 682, 898 | 542, 672 | 1,430 in each |
+
+The runs without scattering were the worst, and we did not find out why. They had a draft in which [a gateway was slow](sick-gateways.md) after one moment of 160 ms behind, and the worse had 3% steal.
+A silent gateway cost 594 (661) with both, at 100,000 a second.
+
+**The scorecard's `crowd-killed` still misses 600 ms on this machine.** Its load generator alone takes five of the 24 cores. In the run of 898 ms it was up to 136 ms late, and the sites that lost nothing waited 551 to 625 ms. Only separate machines can show the rest.
+
+[Polling the route only when it is due](../../experiments/poll-the-route-when-due.patch) was to lighten that generator. It took 5.61 cores against 5.74 in one run each, which is within the noise.
 
 The daily peak without a fault had a p99 of 192 and 173 with all of this page, and 186 and 179 without, in alternated runs on 24 cores. The first had 5% steal. Nobody moved.
 
