@@ -25,6 +25,11 @@ pub struct Costs {
     pub execute_batch: Duration,
     /// Executing a block of 1,000 transfers in the real ledger, on top of that. See [`Costs::stages`].
     pub ledger: Duration,
+    /// Executing a block besides its batches, on top of what it costs every thread.
+    pub execute_block: Duration,
+    /// How long an applied block waits for a core before it is hashed, at most. The time is drawn evenly. A replica
+    /// whose blocks wait so is told its executor's CPU time, as the server's is.
+    pub core_wait: Duration,
     /// Adding one request to the history.
     pub archive: Duration,
     /// Looking up the first attempts of one batch that holds repeats.
@@ -43,6 +48,8 @@ impl Costs {
         execute: us(3),
         execute_batch: Duration::ZERO,
         ledger: Duration::ZERO,
+        execute_block: Duration::ZERO,
+        core_wait: Duration::ZERO,
         archive: us(1),
         lookup: us(100),
     };

@@ -4,69 +4,45 @@
 //!
 //! - **The leader's executor.** The leader sees its own backlog with no delay, and keeps it to three
 //!   full blocks, whose stages overlap. So even the start of a flood builds no queue there.
-//! - **The quorum.** One *window* of transfers may be ordered in each trip. It shrinks while blocks
-//!   take longer to become final than the network explains, as in FAST TCP, and so finds whatever is
-//!   slow, such as disks and links. That takes a few trips, so it is also held to twice the capacity
-//!   that a majority's executors report in their heartbeats.
-//! - **A replica that falls behind**, if it is about as fast as the rest or most of the load enters
-//!   through it. Its members wait for its executor, and at the others' rate it would never catch up.
-//!   That only takes from an overload: the load that the cluster was carrying is never held back for one replica.
+//! - **The quorum**, whose [window](super::window) follows the time that blocks take to become final. That takes
+//!   a few trips, so it is also held to twice the capacity that a majority's executors report in their heartbeats.
+//! - **A [straggler](super::straggler)** that the cluster cannot do without. That only takes from an overload: the
+//!   load that the cluster was carrying is never held back for one replica.
 //!
-//! A full block holds one *quantum* of an executor's work. A transfer costs about the same in a block of any
-//! size, but waits while all of its block passes through each stage. So blocks stay short under any load.
+//! A full block holds one *quantum* of an executor's work. A transfer waits while all of its block passes through
+//! each stage, so beside a flood blocks are short and the pipeline is shallow.
 //!
-//! On busy cores a block also waits between its stages, and three are too few to keep the executor at work. More of
-//! them delay every member, which pays only if the load is *broad*: if it is most members' own, and no flood or file.
+//! But each block also has a cost of its own, and on busy cores it waits between its stages. Larger blocks, and room
+//! for more delay, carry a quarter more and delay every member. That pays only if the load is *broad*: if it is most
+//! members' own, and no flood or file.
 
-use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::Duration};
+use std::{cmp::Reverse, fmt, ops::RangeInclusive, time::Duration};
 
 use kestrel_types::{Height, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use super::{amount_in, next_departure, time_for};
+use super::{amount_in, next_departure, scale, straggler, time_for, window::Window};
 
 /// A block may take this much longer than the network needs before it counts as late. That covers
 /// its execution and two syncs of a poor disk.
 const SLACK: Duration = Duration::from_millis(40);
-/// A report understates what an executor can do once its stages overlap. So the rate may be this many
-/// times the quorum's.
-const OVERCOMMIT: f64 = 2.0;
 /// A follower's report is of the blocks that the leader executed up to this many heartbeats ago.
 const REPORT_AGE_HEARTBEATS: usize = 5;
 /// The leader's executor is given another block while it holds no more than this many quanta. It then has
 /// one to decode, one to apply and one to hash.
 const HELD_QUANTA: u32 = 2;
-/// The load is broad if at least the second of these parts of it comes in small batches, and not at all below the first.
+/// The load is broad if at least the second of these parts of it is light members', and not at all below the first.
 const BROAD_PARTS: (f64, f64) = (0.2, 0.4);
-/// The pipeline is twice as deep once the executor could do this many times what it does.
-const IDLE_GAIN: f64 = 1.3;
+/// Under a broad load, the quantum and the slack are this many times as long.
+const DEPTH_MAX: f64 = 3.0;
 /// A broad load is served in the order of its arrival while the queue is no longer than this. The fair queue would put
 /// all of the wait on the largest members, and so make it several times as long.
-const BRIEF_QUEUE: Duration = Duration::from_millis(30);
+const BRIEF_QUEUE: Duration = Duration::from_millis(100);
 /// A block takes the leader's link for at most this many quanta. On a thin link, a shorter one would be
 /// mostly votes and framing.
 const SENDING_QUANTA: u32 = 3;
-/// Delay that is no queue, such as jitter, must not choke the cluster. So the window falls no lower
-/// than this many transfers, unless the quorum could not execute those in time.
-const WINDOW_MIN: f64 = 16.0 * 1024.0;
-/// A replica keeps up if it has this part of the quorum's mean rate. A slower one must not set
-/// everybody's rate, and would fall behind again at once.
-const KEEPS_UP: f64 = 0.8;
-/// It is behind if blocks wait for its executor longer than this many quanta, which is more than they
-/// do at the leader.
-const BEHIND_QUANTA: f64 = 4.0;
-/// And longer than this, since waits for a core do not shrink with the quantum. An executor that always holds a
-/// block has the mean rate that it is fed, so a false alarm keeps the rate below the load that has just passed.
-const BEHIND_MIN: Duration = Duration::from_millis(32);
-/// That holds for an executor that can do this many transfers a second. A small machine that is waited for so
-/// late may stop serving, and its members then send their backlogs again (`journal/decisions/lost-copies.md`).
-const FAST_RATE: u64 = 500_000;
-/// The rate is then set so that it works off the excess in this time. That is well over the age of a
-/// report, or the rate would swing.
-const CATCH_UP_IN: Duration = Duration::from_millis(200);
-/// But it is no lower than this part of that replica's mean rate.
-const CATCH_UP_RATE_MIN: f64 = 0.8;
-/// Nor than this many times the load from before there was a queue. With no margin, each burst would leave one.
+/// Members are taken to need this many times the load from before there was a queue. With no margin, each burst
+/// would leave one.
 const LOAD_MARGIN: f64 = 1.25;
 /// A shorter queue at the leader is no sign that members send more than the cluster carries.
 const SHORT_QUEUE: Duration = Duration::from_millis(20);
@@ -138,8 +114,8 @@ pub(crate) struct Report {
     /// How long the network needs for a block to go there and its vote to come back, or `None` if
     /// its votes cannot be counted on.
     pub(crate) vote_time: Option<Duration>,
-    /// Whether it serves, and most of what is queued came through it. Serving that load may be what
-    /// makes it slow.
+    pub(crate) is_serving: bool,
+    /// Whether it serves, and most of a flood came through it.
     pub(crate) is_source: bool,
 }
 
@@ -174,8 +150,8 @@ pub(crate) struct Budget {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Contents {
     pub(crate) transfers: u64,
-    /// Those of them that came in small batches.
-    pub(crate) in_small_batches: u64,
+    /// Those of them that were light members'.
+    pub(crate) light: u64,
     pub(crate) bytes: usize,
     /// How long followers must wait for copies that take a detour. That is no queue.
     pub(crate) lateness: Duration,
@@ -183,33 +159,23 @@ pub(crate) struct Contents {
 
 pub(crate) struct FlowController {
     limits: Limits,
-    /// What a majority of the executors say that they can do.
-    quorum_rate: u64,
+    /// What a majority of the executors say that they can do, and how long blocks wait for the next best.
+    majority: Capacity,
     /// What the leader's own executor can do, and what it could at each recent heartbeat, the last first.
     own_rates: [u64; REPORT_AGE_HEARTBEATS + 1],
     /// The replica that is waited for, and the rate that lets it catch up.
     straggler: Option<(ReplicaId, u64)>,
-    /// See [`Meter::load`](super::Meter::load).
-    load: u64,
-    /// How long a block may take to become final without being late.
-    trip: Duration,
-    /// What the latency of blocks allows in a trip, in transfers. It is infinite until one is late.
-    window: f64,
-    /// The blocks that are not final, oldest first.
-    in_flight: VecDeque<InFlight>,
-    transfers_in_flight: u64,
+    window: Window,
     /// When the next block is due for the sake of batching, and the earliest that the rate allows.
     batch_due: Duration,
     paced_until: Duration,
     last_cut: Cut,
     /// The transfers and the bytes of recent blocks, both decaying exponentially.
     recent: (f64, f64),
-    /// Likewise those of the transfers that came in small batches.
-    recent_small: f64,
+    /// Likewise those of the transfers that were light members'.
+    recent_light: f64,
     /// What the leader's executor did in a second of work, as of the last block.
     own_mean: u64,
-    /// See [`Meter::gain`](super::Meter::gain).
-    gain: f64,
 }
 
 /// What the pace after a block is worked out from.
@@ -221,35 +187,21 @@ struct Cut {
     link_due: Duration,
 }
 
-struct InFlight {
-    height: Height,
-    /// When it was cut, plus the wait for its own copies or those of an earlier block.
-    timed_from: Duration,
-    transfers: u64,
-    /// Its part of all that was in flight when it was cut.
-    share: f64,
-}
-
 impl FlowController {
     /// It admits nothing useful before the first [`update`](Self::update).
     pub(crate) fn new(limits: Limits) -> Self {
         Self {
             limits,
-            quorum_rate: 0,
+            majority: Capacity::default(),
             own_rates: [u64::MAX; _],
             straggler: None,
-            load: 0,
-            trip: SLACK,
-            window: f64::INFINITY,
-            in_flight: VecDeque::new(),
-            transfers_in_flight: 0,
+            window: Window::new(SLACK),
             batch_due: Duration::ZERO,
             paced_until: Duration::ZERO,
             last_cut: Cut::default(),
             recent: (0.0, 0.0),
-            recent_small: 0.0,
+            recent_light: 0.0,
             own_mean: u64::MAX,
-            gain: 0.0,
         }
     }
 
@@ -261,12 +213,9 @@ impl FlowController {
         self.limits.link_rate = rate;
     }
 
-    pub(crate) fn set_gain(&mut self, gain: f64) {
-        self.gain = gain;
-    }
-
-    pub(crate) fn set_load(&mut self, load: u64) {
-        self.load = load;
+    /// Takes the [`Meter::load`](super::Meter::load), and whether the cluster still keeps up with its members.
+    pub(crate) fn set_load(&mut self, load: u64, is_keeping_up: bool) {
+        self.window.set_load(scale(load, LOAD_MARGIN), is_keeping_up);
     }
 
     /// Takes the present [`Capacity::rate`] of the leader's own executor.
@@ -278,23 +227,22 @@ impl FlowController {
     pub(crate) fn update(&mut self, reports: &[Report], quorum: usize) {
         self.own_rates.copy_within(..REPORT_AGE_HEARTBEATS, 1);
         let voters = || reports.iter().filter_map(|it| Some((it.capacity, it.vote_time?)));
-        self.quorum_rate =
-            best(quorum, voters().map(|(it, _)| Reverse(it.rate))).map_or(0, |it| it.0);
-        let mean = best(quorum, voters().map(|(it, _)| Reverse(it.mean_rate))).map_or(0, |it| it.0);
-        // Slower ones will not be among the first to vote, however near they are.
-        let keeps_up = |capacity: &Capacity| capacity.mean_rate >= scale(mean, KEEPS_UP);
-        let votes = voters().filter(|(it, _)| keeps_up(it)).map(|(_, time)| time);
-        self.trip = best(quorum, votes).unwrap_or_default() + SLACK.mul_f64(self.depth());
-
-        let behind = self.quantum().mul_f64(BEHIND_QUANTA);
-        let limit = |Report { replica, capacity, is_source, .. }: &Report| {
-            let behind = if capacity.rate >= FAST_RATE { behind.max(BEHIND_MIN) } else { behind };
-            let excess = capacity.queue_delay.checked_sub(behind.mul_f64(self.depth()))?;
-            let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
-            (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
+        let of_quorum = |rate: fn(&Capacity) -> u64| {
+            best(quorum, voters().map(|(it, _)| Reverse(rate(&it)))).map_or(0, |it| it.0)
         };
-        let slowest = reports.iter().filter_map(limit).min_by_key(|(_, rate)| *rate);
-        self.straggler = slowest.map(|(id, rate)| (id, rate.max(scale(self.load, LOAD_MARGIN))));
+        let queue_delay = best(quorum + 1, voters().map(|(it, _)| it.queue_delay));
+        self.majority = Capacity {
+            rate: of_quorum(|it| it.rate),
+            mean_rate: of_quorum(|it| it.mean_rate),
+            queue_delay: queue_delay.unwrap_or_default(),
+        };
+        // Slower ones will not be among the first to vote, however near they are.
+        let prompt = voters().filter(|(it, _)| straggler::keeps_up(it, &self.majority));
+        let vote_time = best(quorum, prompt.map(|(_, time)| time)).unwrap_or_default();
+        self.window.trip = vote_time + SLACK.mul_f64(self.depth());
+
+        let awaited = straggler::awaited(reports, quorum, &self.majority);
+        self.straggler = awaited.map(|(id, rate)| (id, rate.max(self.window.load())));
         // The last block may have been paced by a report that was low only for a moment, as that of
         // a replica is which has just been paused.
         self.paced_until = self.paced_until.min(self.pace());
@@ -306,10 +254,11 @@ impl FlowController {
         // A straggler makes blocks rarer and not smaller, which would slow it further.
         let rate = self.quorum_limit();
         let amount = |time, rate| amount_in(time, rate).max(BLOCK_TRANSFERS_MIN);
-        let transfers = amount(quantum, rate.min(executor.rate));
-        let has_room = self.backlog(executor)
-            <= amount((quantum * HELD_QUANTA).mul_f64(self.depth()), executor.rate)
-            && self.transfers_in_flight < amount(self.trip, rate);
+        let transfers = amount(self.deep_quantum(), rate.min(executor.rate));
+        let in_flight_max = self.window.transfers_max(self.quorum_capacity());
+        let has_room = self.window.transfers_in(&executor.holds)
+            <= amount(self.deep_quantum() * HELD_QUANTA, executor.rate)
+            && self.window.transfers() < in_flight_max.max(BLOCK_TRANSFERS_MIN);
         let bytes = link_rate
             .map_or(usize::MAX, |rate| amount_in(quantum * SENDING_QUANTA, rate).max(1) as usize);
         has_room.then_some(Budget { transfers, bytes })
@@ -328,19 +277,17 @@ impl FlowController {
     /// Takes note of a block that was cut. `own_rate` is the mean rate of the leader's executor.
     pub(crate) fn on_cut(&mut self, now: Duration, height: Height, held: Contents, own_rate: u64) {
         let (Limits { interval, link_rate, .. }, transfers) = (self.limits, held.transfers);
-        self.transfers_in_flight += transfers;
         self.recent.0 = self.recent.0 * SIZES_KEPT + transfers as f64;
         self.recent.1 = self.recent.1 * SIZES_KEPT + held.bytes as f64;
-        self.recent_small = self.recent_small * SIZES_KEPT + held.in_small_batches as f64;
+        self.recent_light = self.recent_light * SIZES_KEPT + held.light as f64;
         self.own_mean = own_rate;
-        let share = transfers as f64 / self.transfers_in_flight.max(1) as f64;
-        let before = self.in_flight.back().map_or(now, |block| block.timed_from);
-        let timed_from = before.max(now + held.lateness);
-        self.in_flight.push_back(InFlight { height, timed_from, transfers, share });
+        self.window.on_cut(now + held.lateness, height, transfers);
 
         let (rate, _) = self.followers_rate();
         let work = time_for(transfers, rate.min(own_rate));
-        self.batch_due = now + (work * DUTY_DIVISOR).clamp(interval, self.quantum());
+        // A block that would only wait for the executors may as well wait here, and grow.
+        let idle = self.majority.queue_delay.min(self.deep_quantum());
+        self.batch_due = now + (work * DUTY_DIVISOR).clamp(interval, self.quantum()).max(idle);
         let sending = link_rate.map_or(Duration::ZERO, |rate| time_for(held.bytes as u64, rate));
         let link_due = next_departure(self.last_cut.link_due, now, sending);
         self.last_cut = Cut { at: now, transfers, link_due };
@@ -350,17 +297,27 @@ impl FlowController {
     /// Whether a batch that finds `queued` transfers waiting should simply follow them.
     pub(crate) fn serves_in_order(&self, queued: u64) -> bool {
         let rate = self.own_mean.min(self.followers_rate().0).min(self.link_limit());
-        self.breadth() >= 1.0 && time_for(queued, rate) <= BRIEF_QUEUE
+        self.is_broad() && time_for(queued, rate) <= BRIEF_QUEUE
+    }
+
+    /// Whether the load is most members' own, and no flood or file.
+    pub(crate) fn is_broad(&self) -> bool {
+        self.breadth() >= 1.0
     }
 
     /// From 0 for a flood, to 1.
     fn breadth(&self) -> f64 {
-        progress(self.recent_small / (self.recent.0 + SIZE_PRIOR.0), BROAD_PARTS)
+        progress(self.recent_light / (self.recent.0 + SIZE_PRIOR.0), BROAD_PARTS)
     }
 
-    /// From 1 to 2: how many times the usual amount the pipeline may hold.
+    /// How many times the usual amount the pipeline may hold.
     fn depth(&self) -> f64 {
-        1.0 + self.breadth() * progress(self.gain, (1.0, IDLE_GAIN))
+        1.0 + (DEPTH_MAX - 1.0) * self.breadth()
+    }
+
+    /// The work of a full block under the present load.
+    fn deep_quantum(&self) -> Duration {
+        self.quantum().mul_f64(self.depth())
     }
 
     /// A block holds at least what can arrive in one interval.
@@ -376,16 +333,7 @@ impl FlowController {
 
     /// Takes note that the blocks up to `height` are final.
     pub(crate) fn on_final(&mut self, now: Duration, height: Height) {
-        while let Some(block) = self.in_flight.pop_front_if(|block| block.height <= height) {
-            self.transfers_in_flight -= block.transfers;
-            // The shares of one trip's blocks add up to one. So in each trip the window goes half of
-            // the way to where blocks are just on time.
-            let promptness = self
-                .trip
-                .div_duration_f64(now.saturating_sub(block.timed_from).max(self.limits.interval));
-            let window = if promptness < 1.0 { self.window_in_force() } else { self.window };
-            self.window = window * promptness.powf(block.share / 2.0);
-        }
+        self.window.on_final((now, height), self.limits.interval, self.quorum_capacity());
     }
 
     /// How things stand, with `queued` transfers waiting for a block.
@@ -413,12 +361,7 @@ impl FlowController {
     }
 
     fn quorum_limit(&self) -> u64 {
-        (self.window_in_force() / self.trip.as_secs_f64()) as u64
-    }
-
-    fn window_in_force(&self) -> f64 {
-        let capacity = amount_in(self.trip, self.quorum_capacity()) as f64;
-        self.window.clamp((KEEPS_UP * capacity).min(WINDOW_MIN), OVERCOMMIT * capacity)
+        self.window.rate(self.quorum_capacity())
     }
 
     /// What a majority of the executors can do with the blocks that are being cut now.
@@ -427,17 +370,11 @@ impl FlowController {
     /// save about as much time for a transfer as the leader has since. That is nothing to one that is slow.
     fn quorum_capacity(&self) -> u64 {
         let [own, .., before] = self.own_rates;
-        if own <= before || own <= self.quorum_rate {
-            return self.quorum_rate;
+        if own <= before || own <= self.majority.rate {
+            return self.majority.rate;
         }
         let cost = |rate: u64| 1.0 / rate.max(1) as f64;
-        (1.0 / (cost(own) + (cost(self.quorum_rate) - cost(before)).max(0.0))).round() as u64
-    }
-
-    /// The transfers that the executor holds.
-    fn backlog(&self, Executor { holds, .. }: &Executor) -> u64 {
-        let newest = self.in_flight.iter().rev().take_while(|block| block.height >= *holds.start());
-        newest.filter(|block| holds.contains(&block.height)).map(|block| block.transfers).sum()
+        (1.0 / (cost(own) + (cost(self.majority.rate) - cost(before)).max(0.0))).round() as u64
     }
 }
 
@@ -451,10 +388,6 @@ fn best<T: Ord>(count: usize, values: impl Iterator<Item = T>) -> Option<T> {
 /// How far `value` has come from the first bound to the second, from 0 to 1.
 fn progress(value: f64, (from, to): (f64, f64)) -> f64 {
     ((value - from) / (to - from)).clamp(0.0, 1.0)
-}
-
-fn scale(rate: u64, factor: f64) -> u64 {
-    (rate as f64 * factor) as u64
 }
 
 #[cfg(test)]

@@ -107,7 +107,7 @@ impl Meter {
     }
 
     /// How many times its mean its CPU time would allow, or zero if that is not known.
-    pub(crate) fn gain(&self) -> f64 {
+    fn gain(&self) -> f64 {
         let gain = (self.busy_seconds + PRIOR.1) / (self.cpu_seconds + PRIOR.1);
         self.cpu_total.map_or(0.0, |_| gain.min(GAIN_MAX))
     }

@@ -14,11 +14,15 @@
 mod controller;
 mod fair_queue;
 mod meter;
+mod shares;
+mod straggler;
+mod window;
 
 pub use controller::{Admission, Bottleneck, Capacity};
 pub(crate) use controller::{Budget, Contents, Executor, FlowController, Limits, Report};
 pub(crate) use fair_queue::FairQueue;
 pub(crate) use meter::Meter;
+pub(crate) use shares::Shares;
 
 use std::time::Duration;
 
@@ -30,6 +34,10 @@ pub(crate) fn amount_in(time: Duration, rate: u64) -> u64 {
 /// How long `amount` takes at `rate` a second.
 pub(crate) fn time_for(amount: u64, rate: u64) -> Duration {
     Duration::from_secs_f64(amount as f64 / rate.max(1) as f64)
+}
+
+fn scale(rate: u64, factor: f64) -> u64 {
+    (rate as f64 * factor) as u64
 }
 
 /// When a paced link may be given more, after a message that was `due` then and takes it for `sending`.

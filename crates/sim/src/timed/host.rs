@@ -35,6 +35,8 @@ pub(super) enum Happening {
     Fate(usize, Fate),
     /// A site's resolver is free for the next batch.
     Lookup(usize),
+    /// A site's executor has spent this much CPU time on a block.
+    Applied(usize, Duration),
     Members(Step),
 }
 
@@ -68,6 +70,11 @@ impl Cluster {
             Happening::Obey(site, all) => all.into_iter().for_each(|one| self.obey(site, one)),
             Happening::Fate(site, fate) => self.learn_fate(site, fate),
             Happening::Lookup(site) => self.look_up(site),
+            Happening::Applied(site, cost) => {
+                let site = &mut self.sites[site];
+                site.execution_cpu += cost;
+                site.replica.record_execution_cpu(site.execution_cpu);
+            }
             Happening::Transmit(site) => self.transmit(site),
             Happening::Packets(site, from, output) => self.receive_packets(site, from, output),
             Happening::Members(step) => {
@@ -207,8 +214,13 @@ impl Cluster {
         let (transfers, costs) = (transfers.sum::<usize>(), self.setup.costs);
         let (applying, hashing) = costs.stages(transfers);
         let cost = costs.block + site.request_time * transfers as u32 + applying;
-        let cost = cost + costs.execute_batch * executed.body.batches.len() as u32;
-        let applied = self.cpus[id].charge(self.now, Thread::Execution, cost);
+        let batches = executed.body.batches.len() as u32;
+        let cost = cost + costs.execute_block + costs.execute_batch * batches;
+        let mut applied = self.cpus[id].charge(self.now, Thread::Execution, cost);
+        if !costs.core_wait.is_zero() {
+            self.event_queue.at(applied, Happening::Applied(id, cost));
+            applied += self.rng.up_to(costs.core_wait);
+        }
         let done = self.cpus[id].charge(applied, Thread::Hashing, hashing);
         self.deliver_at(done, id, Event::Executed(executed, Default::default()));
     }
@@ -276,6 +288,7 @@ impl Cluster {
                 return;
             }
             let bytes = size(&envelope.message);
+            self.sites[to].received_bytes += (bytes - MESSAGE_OVERHEAD_BYTES) as u64;
             let sent = match envelope.message.is_bulk() && self.sites[to].downlink.is_some() {
                 true => self.sites[from].send_bulk(self.now, bytes),
                 false => self.sites[from].send(self.now, bytes),

@@ -306,6 +306,14 @@ impl Cluster {
         self.cpus[site].charge(self.now, Thread::Execution, time);
     }
 
+    /// Takes about this part of a millisecond from a replica's executor, in stretches of up to `longest`.
+    pub fn steal_from_execution(&mut self, site: usize, part: f64, longest: Duration) {
+        if self.rng.chance(part * ms(2).div_duration_f64(longest)) {
+            let time = self.rng.up_to(longest);
+            self.hold_up_execution(site, time);
+        }
+    }
+
     /// What a replica says of itself.
     pub fn status(&self, site: usize) -> Status {
         self.sites[site].replica.status(self.clock())

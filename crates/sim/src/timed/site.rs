@@ -55,8 +55,12 @@ pub struct Site {
     pub halted: bool,
     /// How often it has written to a link. The messages of one round share a write, and signals do not count.
     pub writes: u64,
+    /// The bytes of blocks and batches that other replicas have sent to it.
+    pub received_bytes: u64,
 
     pub(super) replica: Replica,
+    /// What its executor has used so far.
+    pub(super) execution_cpu: Duration,
     /// What waits for the protocol's thread.
     pub(super) events: Vec<Event>,
     /// That thread's next run that is on the event queue.
@@ -139,6 +143,8 @@ impl Site {
             corrupt: false,
             halted: false,
             writes: 0,
+            received_bytes: 0,
+            execution_cpu: Duration::ZERO,
             replica: Replica::new(config, recovered, Clock::default()),
             events: Vec::new(),
             due: None,

@@ -15,6 +15,7 @@ mod one_failure;
 mod overload;
 mod seed;
 mod spread;
+mod stragglers;
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! Each rule of the controller by itself. How they work together is tested in the timed simulation.
 
-use super::*;
+use super::{super::window::WINDOW_MIN, *};
 
 const MS: Duration = Duration::from_millis(1);
 const LIMITS: Limits = Limits {
@@ -21,6 +21,7 @@ fn reports() -> Vec<Report> {
         replica: ReplicaId(id),
         capacity: steady(RATE),
         vote_time: Some(20 * MS * id.into()),
+        is_serving: true,
         is_source: false,
     };
     (0..7).map(report).collect()
@@ -108,19 +109,13 @@ fn a_slow_minority_sets_nothing_and_a_slow_majority_sets_the_rate() {
 }
 
 #[test]
-fn short_blocks_do_not_make_a_straggler_of_a_replica_that_waited_for_a_core() {
-    for (delay, is_waited_for) in [(30 * MS, false), (40 * MS, true)] {
-        let limits = Limits { quantum: 4 * MS, ..LIMITS };
-        let controller = controller(limits, |all| all[1].capacity.queue_delay = delay);
-        assert_eq!(controller.admission(RATE, 0).rate < RATE, is_waited_for);
-    }
-}
-
-#[test]
 fn a_trip_is_that_of_the_replicas_that_keep_up() {
-    assert_eq!(controller(LIMITS, |_| {}).trip, 60 * MS + SLACK);
-    assert_eq!(controller(LIMITS, |all| all[1].capacity.mean_rate /= 2).trip, 80 * MS + SLACK);
-    assert_eq!(controller(LIMITS, |all| all[1].vote_time = None).trip, 80 * MS + SLACK);
+    assert_eq!(controller(LIMITS, |_| {}).window.trip, 60 * MS + SLACK);
+    assert_eq!(
+        controller(LIMITS, |all| all[1].capacity.mean_rate /= 2).window.trip,
+        80 * MS + SLACK
+    );
+    assert_eq!(controller(LIMITS, |all| all[1].vote_time = None).window.trip, 80 * MS + SLACK);
 }
 
 #[test]
@@ -131,7 +126,7 @@ fn no_more_than_a_window_is_ordered_while_nothing_becomes_final() {
         height += 1;
         cut(&mut controller, Duration::ZERO, height, budget.transfers);
     }
-    assert_eq!(controller.transfers_in_flight, 2 * RATE * 100 / 1000);
+    assert_eq!(controller.window.transfers(), 2 * RATE * 100 / 1000);
 }
 
 #[test]
@@ -160,21 +155,69 @@ fn a_window_that_late_blocks_have_set_does_not_grow_with_the_reported_capacity()
     assert_eq!(controller.admission(u64::MAX, 0).rate, RATE);
 }
 
+/// The rate that is admitted while the last replicas have these mean rates, and blocks wait this long for them.
+fn beside_stragglers(rates: &[u64], delay_ms: u32, change: impl FnOnce(&mut Report)) -> u64 {
+    let fall_behind = |all: &mut [Report]| {
+        for (report, mean_rate) in all.iter_mut().rev().zip(rates.iter().copied()) {
+            report.capacity = Capacity { rate: RATE, mean_rate, queue_delay: delay_ms * MS };
+        }
+        change(&mut all[6]);
+    };
+    controller(LIMITS, fall_behind).admission(RATE, 0).rate
+}
+
 #[test]
-fn a_straggler_is_waited_for_if_it_keeps_up_or_is_where_the_load_enters() {
-    for (rate, is_source, delay_ms, admitted) in [
-        (950_000, false, 39, RATE),
-        (950_000, false, 60, 855_000),
-        (950_000, false, 5000, 760_000),
-        (750_000, false, 5000, RATE),
-        (500_000, true, 60, 450_000),
+fn a_straggler_is_waited_for_only_if_it_is_the_spare_or_as_fast_as_the_majority() {
+    for (rates, delay_ms, admitted) in [
+        (&[950_000][..], 199, RATE),
+        (&[950_000], 220, 855_000),
+        (&[950_000], 5000, 760_000),
+        (&[850_000], 5000, RATE),
+        (&[850_000, 850_000], 5000, RATE),
+        (&[500_000, 850_000, 800_000], 199, RATE),
+        (&[500_000, 850_000, 800_000], 5000, 680_000),
+        (&[500_000, 750_000, 700_000], 5000, RATE),
     ] {
-        let fall_behind = |all: &mut [Report]| {
-            all[6].capacity = Capacity { rate: RATE, mean_rate: rate, queue_delay: delay_ms * MS };
-            all[6].is_source = is_source;
-        };
-        assert_eq!(controller(LIMITS, fall_behind).admission(RATE, 0).rate, admitted);
+        assert_eq!(beside_stragglers(rates, delay_ms, |_| {}), admitted, "{rates:?}, {delay_ms}");
     }
+}
+
+#[test]
+fn a_straggler_that_does_not_serve_is_waited_for_until_it_can() {
+    assert_eq!(beside_stragglers(&[950_000], 150, |it| it.is_serving = false), 760_000);
+}
+
+#[test]
+fn the_source_of_a_flood_is_waited_for_soon_however_slow_it_is() {
+    assert_eq!(beside_stragglers(&[500_000], 36, |it| it.is_source = true), 450_000);
+}
+
+/// The rate after one more trip, whose only block took `latency` to become final.
+fn pass(controller: &mut FlowController, latency: Duration) -> u64 {
+    cut(controller, Duration::ZERO, 1, 1000);
+    controller.on_final(latency, Height(1));
+    controller.admission(u64::MAX, 0).rate
+}
+
+#[test]
+fn late_blocks_lower_the_rate_no_further_than_to_what_they_show_to_get_through() {
+    let mut controller = controller(LIMITS, |_| {});
+    (0..100).for_each(|height| cut(&mut controller, Duration::ZERO, height, 1000));
+    for height in 0..2000 {
+        controller.on_final(200 * MS, Height(height));
+        cut(&mut controller, Duration::ZERO, height + 100, 1000);
+    }
+    assert_eq!(controller.admission(u64::MAX, 0).rate, 500_000);
+}
+
+#[test]
+fn the_load_goes_on_through_delay_and_a_stall_but_not_through_a_lasting_queue() {
+    let mut controller = controller(LIMITS, |_| {});
+    controller.set_load(400_000, true);
+    let mut rate_after = |trips, latency| (0..trips).map(|_| pass(&mut controller, latency)).last();
+    assert_eq!(rate_after(50, 300 * MS), Some(500_000));
+    assert_eq!(rate_after(1, 5000 * MS), Some(500_000));
+    assert_eq!(rate_after(2, 400 * MS), Some(WINDOW_MIN as u64 * 10));
 }
 
 #[test]
@@ -212,31 +255,42 @@ fn the_admission_rate_is_no_more_than_the_link_carries() {
     assert_eq!((rate / 1000, bottleneck), (10, Bottleneck::Quorum));
 }
 
-/// After twenty blocks of which this part came in small batches, from an executor that does `mean` of its `RATE`.
-fn loaded(small_part: f64, mean: u64) -> FlowController {
-    let mut controller = controller(LIMITS, |_| {});
-    controller.set_gain(RATE as f64 / mean as f64);
+/// After twenty blocks of which this part was light members', while blocks wait this long for every executor.
+fn loaded(light_part: f64, queue_delay: Duration) -> FlowController {
+    let mut controller = controller(LIMITS, |all| {
+        all.iter_mut().for_each(|it| it.capacity.queue_delay = queue_delay)
+    });
     for height in 1..=20 {
-        let in_small_batches = (10_000.0 * small_part) as u64;
-        let held = Contents { transfers: 10_000, in_small_batches, ..Contents::default() };
-        controller.on_cut(Duration::ZERO, Height(height), held, mean);
+        let light = (10_000.0 * light_part) as u64;
+        let held = Contents { transfers: 10_000, light, ..Contents::default() };
+        controller.on_cut(Duration::ZERO, Height(height), held, RATE);
     }
-    controller.on_final(Duration::ZERO, Height(14));
+    controller.on_final(Duration::ZERO, Height(10));
     controller
 }
 
 #[test]
-fn an_executor_that_waits_for_cores_holds_more_blocks_but_not_of_a_flood() {
-    for (small_part, mean, blocks) in [(0.6, RATE / 2, 5), (0.6, RATE, 3), (0.05, RATE / 2, 3)] {
-        let controller = loaded(small_part, mean);
+fn a_broad_load_gets_larger_blocks_and_a_deeper_pipeline_and_a_flood_does_not() {
+    for (light_part, size, quanta) in [(0.6, 30_000, 7), (0.05, 10_000, 3)] {
+        let controller = loaded(light_part, Duration::ZERO);
         let has_room = |held: &u64| controller.budget(&executor(21 - held..=20)).is_some();
-        assert_eq!((0..=6).filter(has_room).count(), blocks, "{small_part}, {mean}");
+        assert_eq!((0..=10).filter(has_room).count(), quanta, "{light_part}");
+        assert_eq!(transfers(controller.budget(&idle())), size);
+    }
+}
+
+#[test]
+fn blocks_of_a_broad_load_grow_for_as_long_as_they_would_wait_for_the_executors() {
+    for (light_part, delay_ms, due_ms) in
+        [(0.6, 0, 10), (0.6, 20, 20), (0.6, 90, 30), (0.05, 90, 10)]
+    {
+        assert_eq!(loaded(light_part, delay_ms * MS).batch_due(), due_ms * MS);
     }
 }
 
 #[test]
 fn only_a_brief_queue_of_a_broad_load_is_served_in_order() {
-    assert!(loaded(0.6, RATE).serves_in_order(30_000));
-    assert!(!loaded(0.6, RATE).serves_in_order(31_000));
-    assert!(!loaded(0.05, RATE).serves_in_order(1));
+    assert!(loaded(0.6, Duration::ZERO).serves_in_order(100_000));
+    assert!(!loaded(0.6, Duration::ZERO).serves_in_order(101_000));
+    assert!(!loaded(0.05, Duration::ZERO).serves_in_order(1));
 }
