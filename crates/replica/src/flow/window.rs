@@ -111,7 +111,7 @@ impl Window {
             let size = if promptness < 1.0 { self.size_in_force(capacity) } else { self.size };
             // The blocks behind a late one are late too, however far the window has shrunk since they were cut.
             let delivered = block.among as f64 * promptness.min(1.0);
-            self.size = (size * promptness.powf(share / 2.0)).max(delivered.min(size));
+            self.size = (size * promptness.powf(share / 2.0)).max(delivered);
 
             let is_overdue = latency > self.trip + LATENESS_MAX;
             self.overdue_trips = if is_overdue { self.overdue_trips + share } else { 0.0 };

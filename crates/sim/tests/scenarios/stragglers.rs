@@ -71,6 +71,14 @@ fn two_stragglers_take_nothing_from_an_overload() {
     assert!(carried(&mut overloaded(seed::setup(), &[(5, 85), (6, 75)]), IDEAL, 6) + 3 >= alone);
 }
 
+/// Only the time that blocks take to become final shows the leader what the others can do.
+#[test]
+fn a_leader_that_is_faster_than_the_others_keeps_them_at_work() {
+    let mut cluster = machines(seed::setup(), &[(LEADER, 200)]);
+    cluster.run(2000 * MS, |it| load(it, 2 * IDEAL));
+    assert!(carried(&mut cluster, 2 * IDEAL, 6) >= 75);
+}
+
 #[test]
 fn the_fifth_replica_is_kept_near_enough_to_take_the_place_of_one_that_fails() {
     let mut cluster = overloaded(seed::setup(), &[(0, 85), (5, 60), (6, 60)]);
