@@ -46,8 +46,8 @@ struct InFlight {
     /// When it was cut, plus the wait for its own copies or those of an earlier block.
     timed_from: Duration,
     transfers: u64,
-    /// All that was in flight once it was cut.
-    among: u64,
+    /// Its part of all that was in flight when it was cut.
+    share: f64,
 }
 
 impl Window {
@@ -91,7 +91,8 @@ impl Window {
         self.transfers += transfers;
         let timed_from =
             self.in_flight.back().map_or(timed_from, |it| it.timed_from.max(timed_from));
-        self.in_flight.push_back(InFlight { height, timed_from, transfers, among: self.transfers });
+        let share = transfers as f64 / self.transfers.max(1) as f64;
+        self.in_flight.push_back(InFlight { height, timed_from, transfers, share });
     }
 
     /// Takes note that the blocks up to `height` are final. None counts as quicker than `latency_min`.
@@ -106,15 +107,12 @@ impl Window {
             let latency = now.saturating_sub(block.timed_from).max(latency_min);
             // The shares of one trip's blocks add up to one. So in each trip the window goes half of
             // the way to where blocks are just on time.
-            let share = block.transfers as f64 / block.among.max(1) as f64;
             let promptness = self.trip.div_duration_f64(latency);
             let size = if promptness < 1.0 { self.size_in_force(capacity) } else { self.size };
-            // The blocks behind a late one are late too, however far the window has shrunk since they were cut.
-            let delivered = block.among as f64 * promptness.min(1.0);
-            self.size = (size * promptness.powf(share / 2.0)).max(delivered);
+            self.size = size * promptness.powf(block.share / 2.0);
 
             let is_overdue = latency > self.trip + LATENESS_MAX;
-            self.overdue_trips = if is_overdue { self.overdue_trips + share } else { 0.0 };
+            self.overdue_trips = if is_overdue { self.overdue_trips + block.share } else { 0.0 };
             if self.overdue_trips >= OVERDUE_TRIPS_MAX {
                 self.load = Some(0);
             }

@@ -200,17 +200,6 @@ fn pass(controller: &mut FlowController, latency: Duration) -> u64 {
 }
 
 #[test]
-fn late_blocks_lower_the_rate_no_further_than_to_what_they_show_to_get_through() {
-    let mut controller = controller(LIMITS, |_| {});
-    (0..100).for_each(|height| cut(&mut controller, Duration::ZERO, height, 1000));
-    for height in 0..2000 {
-        controller.on_final(200 * MS, Height(height));
-        cut(&mut controller, Duration::ZERO, height + 100, 1000);
-    }
-    assert_eq!(controller.admission(u64::MAX, 0).rate, 500_000);
-}
-
-#[test]
 fn the_load_goes_on_through_delay_and_a_stall_but_not_through_a_lasting_queue() {
     let mut controller = controller(LIMITS, |_| {});
     controller.set_load(400_000, true);
