@@ -22,7 +22,7 @@ Each row is one run at 200,000 a second, with the changes of the rows above it. 
 | Newcomers pass the index together | 1,278 | 853 | 853 | The resolver reads 22 MB for 151 batches. The largest member's search takes 640 ms, at one turn in each run. |
 | **In its place, a joint turn, and half of the turns for those that have more** | **800** | 553 | 401 | It reads 11 MB for 281 batches, and each block once. That search takes 44 ms. |
 
-The three changes of the second row were not timed apart.
+The three changes of the second row were not timed apart. The later rows also have the slower pages and the fix to the beat, and the last has the new backoff.
 
 - **Lanes.** A group's lines that have more to do are served again for up to a millisecond, and what is still left waits in a second queue, of which each group takes two. In a model of 2,000 busy lines, a backlog of 40 ms takes under 80, where round robin takes 8 s.
   A larger quantum would have let ten floods make a round 25 ms. A second queue alone would fill with small members that have two messages.
@@ -45,18 +45,19 @@ These are the worst site's p99 in ms, from [the timed simulation](../../experime
 | That, with twice the proportional gain after two periods | 169 to 178 | 167 to 184 | 494; 327; 611; 377 to 603 | 466 |
 | **1.25 times and 25 ms** | 163 to 165 | 193 to 201 | 550; 368; 213; 211 to 213 | 486 |
 
-The price is that a true cliff takes two more queues to find. The last row also made its tries at 25 ms a second, and each failed try cost 270 to 530 ms. So only the excess above the held value leaks that fast, and a try goes as slowly as before.
+The price is that a true cliff takes two more queues to find. The last row also made its tries at 25 ms a second, and each failed try cost 270 to 530 ms. So only the excess above the held value leaks that fast, and a try goes as slowly as before. That final form has passed the timed scenarios, but was not run through this table.
 No controller helped where the capacity keeps dipping below the load.
 
-**Pages slow with the backoff from 40 ms,** and not from 160. At a backoff of 100 ms the seven gateways wrote up to 44,000 pages a second beside 37,000 responses. With the slower pages, and 30,000 responses, the lanes took 4.65 cores in place of 5.19, and the generator's 3.36 in place of 3.91. A payee hears of an offer later, by up to the backoff.
+**Pages slow with the backoff from 40 ms,** and not from 160. At a backoff of 100 ms the seven gateways wrote up to 44,000 pages a second beside 37,000 responses. With the slower pages, and 30,000 responses, the lanes took 4.65 cores in place of 5.19, and the generator's 3.36 in place of 3.91. That is one run each, and the second had a longer backoff, so part of the saving is its fewer messages. A payee hears of an offer later, by up to the backoff.
 
 ## All changes together
 
-These runs alternated, with the same generator. The machine's load average was 100 to 200, from other work at idle priority, and that decided more than the build did.
+These runs alternated, with the same generator, and but for one row are from before the next section's change. The machine's load average was 100 to 200, from other work at idle priority, and that decided more than the build did.
 
 | | `b385fea5` | With these changes |
 |---|---|---|
 | A gateway is killed at 200,000 a second: the longest wait, ms | 1,717 (and the 1,745 and 1,305 above) | 680; 892; 1,941 with 15% steal |
+| The same, with the clients' spread over spares and the change below, not alternated | | 1,020; 667; 823, with the generator up to 153, 59 and 100 ms late |
 | 240,000 a second, which is 300,000 for 30 cores: the worst site's p99, ms | 500; 377; 623 | 465; 348; 607 |
 | Its whole payment's p99, ms | 912; 747; 1,102 | 902; 756; 1,227 |
 | One gateway's share of 700,000, with no backoff: p99, ms; cores of its lanes | 32; 2.12 | 33; 2.18 |
@@ -75,8 +76,6 @@ The thread that groups each block for the feeds now does so too, which also save
 | The longest wait, ms | 148; 124; 127 | 104; 116; 104 |
 | A whole payment's p99, ms | 214; 210; 192 | 192; 196; 186 |
 | Cores of all lanes and of the feeds' threads | 3.48; 3.16; 3.20 | 3.14; 3.10; 3.54 |
-
-The runs of the last section are from before this change.
 
 ## The roofline of a gateway
 

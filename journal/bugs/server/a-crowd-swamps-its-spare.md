@@ -1,6 +1,6 @@
 # A lost gateway's members waited over a second at their spare
 
-**Status:** fixed. On cores that are full the wait is still 0.7 to 0.9 s.
+**Status:** fixed. On cores that are full the wait is still 0.7 to 1.0 s, so the target of 600 ms has not been shown.
 
 ## How it showed
 
