@@ -11,13 +11,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [A store that lists a new object late raises an alarm of loss](backup/late-listing-raises-an-alarm.md) | open |
-| [A dead first name server shuts the command line out](clients/dead-first-name-server.md) | open |
-| [A new client waits 1.5 s for one silent replica](clients/new-client-waits-for-one-replica.md) | open |
 | [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
 | [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
-| [The loader's table has other references than the ledger](command-line/loader-changes-references.md) | open |
 | [An instant payment can settle after its time is up](connector/instant-payment-outlives-its-time.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -37,13 +33,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [One decayed bit in one copy of the archive spoils an old receipt](retention/decayed-signature-spoils-an-old-receipt.md) | open |
-| [A statement is too old if the floor passes its newest block](retention/floor-passes-a-statements-end.md) | open |
-| [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | open |
-| [An observer's index of the archive stops short, and old reads fail](retention/index-of-the-archive-stops-short.md) | open |
-| [An observer does not start without the disk of its cache](retention/observer-needs-the-disk-of-its-cache.md) | open |
-| [An old payment is called too old while its observer cannot read the archive](retention/old-read-is-called-too-old.md) | open |
-| [An observer deletes its sound index of the archive](retention/sound-index-of-the-archive-is-deleted.md) | open |
+| [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
@@ -54,12 +44,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
-| [A corrupt row in memory is given out as a balance](server/corrupt-row-is-read.md) | open |
 | [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
 | [An open stream takes about 7 KiB more than it is charged](server/open-stream-is-undercharged.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Offers of under a second make a member silent](server/short-offers-make-a-member-silent.md) | open |
-| [A large member waits over a second on its spare connection](server/spare-connection-is-cold.md) | open |
 | [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
@@ -91,7 +79,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | fixed |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [An increment needed more than the earlier manifest](backup/increment-needs-handovers.md) | fixed |
-| [A store that lists a new object late raises an alarm of loss](backup/late-listing-raises-an-alarm.md) | open |
+| [A store that lists a new object late raises an alarm of loss](backup/late-listing-raises-an-alarm.md) | fixed |
 | [`restore` overlooked an old disk of a newer timeline](backup/old-disks-are-compared-by-height.md) | fixed |
 | [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
@@ -146,7 +134,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
 | [K23: A converted logbook missed its copy after a restore](clients/converted-logbook-after-a-restore.md) | fixed |
 | [K12: Two copies of a logbook were both told of one command](clients/copies-of-a-logbook-share-a-command.md) | fixed |
-| [A dead first name server shuts the command line out](clients/dead-first-name-server.md) | open |
+| [A gateway that is cut off reports its peers as down](clients/cut-off-gateway-reports-its-peers.md) | fixed |
+| [A dead first name server shuts the command line out](clients/dead-first-name-server.md) | fixed |
 | [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
 | [After a recovery, the logbook of a daily key had sound commands forbidden](clients/filler-forbids-a-daily-key.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
@@ -160,10 +149,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | fixed |
+| [Members return again and again to a sick gateway](clients/members-return-to-a-sick-gateway.md) | fixed |
 | [The minimal client missed later voters that have moved](clients/minimal-client-and-moved-voters.md) | fixed |
 | [The minimal client never found new voters](clients/minimal-client-misses-new-voters.md) | fixed |
 | [A mistimed call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
-| [A new client waits 1.5 s for one silent replica](clients/new-client-waits-for-one-replica.md) | open |
+| [A new client waits 1.5 s for one silent replica](clients/new-client-waits-for-one-replica.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
@@ -222,12 +212,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
 | [An empty `XDG_STATE_HOME` hid an unfinished payment](command-line/empty-state-home.md) | fixed |
+| [`export --follow` gave up on a bucket that answered 503](command-line/export-gives-up-on-a-busy-bucket.md) | fixed |
 | [A followed feed that ended before its first entry gave no cursor](command-line/followed-feed-without-a-cursor.md) | fixed |
 | [A command that lost its terminal deleted its record, and its repeat paid again](command-line/hangup-deletes-the-record.md) | fixed |
 | [A hung `member keys add` deleted a key that was in force](command-line/hung-addition-deletes-a-key.md) | fixed |
 | [An issue that paid was said to move no money](command-line/issue-is-said-to-move-no-money.md) | fixed |
 | [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
-| [The loader's table has other references than the ledger](command-line/loader-changes-references.md) | open |
+| [The loader's table has other references than the ledger](command-line/loader-changes-references.md) | fixed |
 | [A roster command erased the new addresses of voters](command-line/moved-voters-lose-their-addresses.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
@@ -334,12 +325,14 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
 | [One large batch unseated every leader on thin links](consensus/large-batch-unseats-every-leader.md) | fixed |
+| [In a fast drain, one late copy left a follower behind](consensus/late-copy-leaves-a-follower-behind.md) | fixed |
 | [A late heartbeat made a sound peer abstain, and a sound replica restart](consensus/late-heartbeat-silences-a-witness.md) | fixed |
 | [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | open |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
+| [An overload moved the lead from replica to replica](consensus/overload-moves-the-lead.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | fixed |
 | [A paused leader whose followers could not reach each other backdated a payment](consensus/paused-leader-of-parted-followers.md) | fixed |
@@ -351,7 +344,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [A restored leader with a rival of a closing block never catches up](consensus/rival-of-a-closing-block.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
+| [A busy moment made a gateway hold its members back for seconds](consensus/short-queue-throttles-a-gateway.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
+| [A replica with a thin link led and served for seconds](consensus/thin-link-is-found-late.md) | fixed |
 | [Two steps of four clocks stopped payments](consensus/two-steps-of-four-clocks.md) | fixed |
 | [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | fixed |
 | [A wrong result during a partial partition stalled the ledger](consensus/wrong-result-in-a-partial-partition.md) | fixed |
@@ -619,27 +614,27 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [An observer never made its damaged index of the archive again](retention/damaged-outline-stays-damaged.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
-| [One decayed bit in one copy of the archive spoils an old receipt](retention/decayed-signature-spoils-an-old-receipt.md) | open |
+| [One decayed bit in one copy of the archive spoils an old receipt](retention/decayed-signature-spoils-an-old-receipt.md) | fixed |
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | fixed |
-| [A statement is too old if the floor passes its newest block](retention/floor-passes-a-statements-end.md) | open |
+| [A statement is too old if the floor passes its newest block](retention/floor-passes-a-statements-end.md) | fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
-| [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | open |
+| [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
 | [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
-| [An observer's index of the archive stops short, and old reads fail](retention/index-of-the-archive-stops-short.md) | open |
+| [An observer's index of the archive stops short, and old reads fail](retention/index-of-the-archive-stops-short.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [K48: One lost block stopped every plain transfer](retention/lost-block-stops-plain-transfers.md) | fixed |
 | [A new id was too old if the floor rose during its search](retention/new-id-is-too-old-while-the-floor-rises.md) | fixed |
 | [The record of a recovery hid archived payments that it had kept](retention/new-timeline-hides-kept-blocks.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | fixed |
-| [An observer does not start without the disk of its cache](retention/observer-needs-the-disk-of-its-cache.md) | open |
+| [An observer does not start without the disk of its cache](retention/observer-needs-the-disk-of-its-cache.md) | fixed |
 | [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
-| [An old payment is called too old while its observer cannot read the archive](retention/old-read-is-called-too-old.md) | open |
+| [An old payment is called too old while its observer cannot read the archive](retention/old-read-is-called-too-old.md) | fixed |
 | [An old statement from a sound bucket was called too old](retention/old-statement-outlasts-its-attempt.md) | fixed |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
 | [The kept half of a pack that a recovery had cut was miscounted](retention/pack-that-a-recovery-cut.md) | fixed |
@@ -655,6 +650,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
+| [A statement's search for an offer's details had no bound](retention/search-for-an-offers-details-has-no-bound.md) | fixed |
 | [The second return of a batch was too old](retention/second-return-of-a-batch.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | fixed |
@@ -662,7 +658,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A payment that a restore lost could not be sent again with its `since`](retention/since-of-a-lost-block.md) | fixed |
 | [A day that was never closed was called too old](retention/skipped-day-is-too-old.md) | fixed |
 | [A snapshot that was put back stayed lost](retention/snapshot-put-back-stays-lost.md) | fixed |
-| [An observer deletes its sound index of the archive](retention/sound-index-of-the-archive-is-deleted.md) | open |
+| [An observer deletes its sound index of the archive](retention/sound-index-of-the-archive-is-deleted.md) | fixed |
 | [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
 | [A statement that ended just below the floor was empty](retention/statement-ends-just-below-the-floor.md) | fixed |
 | [A statement with no start was too old while the floor rose](retention/statement-while-the-floor-rises.md) | fixed |
@@ -762,10 +758,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y4: Without a majority, a replica that was told to stop answered nothing that it held](server/Y4-drain-without-a-majority.md) | fixed |
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
+| [A lost gateway's members waited over a second at their spare](server/a-crowd-swamps-its-spare.md) | fixed |
 | [An acceptance overtook its own waiting offer](server/acceptance-overtakes-its-offer.md) | fixed |
 | [A blackout that reset one clock to 1970 stalled all seven](server/clock-of-1970.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
-| [A corrupt row in memory is given out as a balance](server/corrupt-row-is-read.md) | open |
+| [A corrupt row in memory is given out as a balance](server/corrupt-row-is-read.md) | fixed |
 | [K39: A day's sums of payments wrapped around](server/days-sum-wraps.md) | fixed |
 | [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | fixed |
 | [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
@@ -793,11 +790,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
 | [The second ordering of a batch hid the first, or reversed it](server/second-ordering-hides-the-first.md) | fixed |
 | [Offers of under a second make a member silent](server/short-offers-make-a-member-silent.md) | open |
+| [A link kept small TCP segments for good](server/small-segments-for-good.md) | fixed |
 | [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | fixed |
-| [A large member waits over a second on its spare connection](server/spare-connection-is-cold.md) | open |
+| [A large member waits over a second on its spare connection](server/spare-connection-is-cold.md) | fixed |
 | [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
 | [A stream stayed charged for its largest message](server/stream-is-charged-for-an-old-message.md) | fixed |
 | [K60: Withdrawals and settlements used a currency up for good](server/supply-is-used-up.md) | fixed |
+| [Each pause in the input made the kernel walk every member's socket](server/the-beat-walked-every-socket.md) | fixed |
 
 ## Storage
 
@@ -813,15 +812,18 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [L14: A skip index was finished from blocks that had been given up](storage/L14-skip-index-of-blocks-given-up.md) | fixed |
 | [R8: A replica still forgot its newest final blocks for a passing read error](storage/R8-bad-sector-in-a-file-filled-downwards.md) | fixed |
 | [V1: A replica forgot its newest final blocks for a passing read error](storage/V1-read-error-hides-the-newest-blocks.md) | fixed |
+| [Background writes held up the log on every replica at once](storage/background-writes-stall-the-log.md) | fixed |
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [A lost timeline's file entered a closed volume](storage/lost-timeline-in-a-closed-volume.md) | fixed |
 | [A merge filled the reserve, and stopped every replica](storage/merge-fills-the-reserve.md) | fixed |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
+| [A replica at a quota on inodes stopped again and again](storage/quota-on-inodes.md) | fixed |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 | [A start loaded all ids into memory, or opened every segment](storage/start-loads-all-ids.md) | fixed |
+| [Five days of ids took more reads than an ordinary disk does](storage/uncached-ids-exhaust-the-disk.md) | fixed |
 | [An undated first block made the disk seem to last far longer](storage/undated-first-block-hides-growth.md) | fixed |
 
 ## Tests

@@ -8,6 +8,8 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 
 | Decision | What was chosen |
 |---|---|
+| [A block's way through a replica's threads](a-blocks-way.md) | The applying thread keeps its core, finds its blocks prepared and its pages faulted in, and no longer keeps a list of offers for each payer. |
+| [A gateway in a crowd](a-gateway-in-a-crowd.md) | Lanes and the resolver give a backlog half of their time, news of a lost replica goes first to the members that used it, and the backoff holds only a margin above the value at which its queue began. |
 | [A million offers and acceptances a second](a-million-offers.md) | Feeds are read from blocks that are grouped by member, in turns and in columns. A spent budget drops the oldest filter of ids, and `since` bounds the search. |
 | [One admission layer](admission.md) | One record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused. |
 | [One instruction, several ids](aliases.md) | Each way in keeps its released id, and first claims the ids that the other ways would derive. The libraries look them up where they can. |
@@ -37,6 +39,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Details for the payee](details.md) | Details are an opaque wrapper in the payment's block. Their hash goes into the request's stamp and seal, so no salt is sent or stored, and a receipt keeps the form that release 0.3.0 verifies. |
 | [The directory, and presence](directory.md) | A member's row has a BIC and two flags, and a payment that a flag stops is refused as `unknown_payee`. Replicas notice a silent payee from final events alone, and the cluster's health does not change for it. |
+| [One budget for the disk's background work](disk-budget.md) | Background work takes turns at one rate, which follows the log's syncs, and whatever must keep up has an even schedule besides. The filters of ids keep four bits for each id, since random reads, and not bytes, exhaust an old ledger's disk. |
 | [Between a member and its gateway](edge.md) | One thread serves members, and the gateway tells them when to batch. |
 | [Holds in elapsed time, and a date that follows a majority](elapsed-time.md) | Holds age by a lower bound on elapsed time that uses no wall clock. The date follows clocks on which a majority agrees, and jumps by over a day only once the operator confirms it. |
 | [The end of rules 2](end-of-rules-2.md) | A block of rules 2 that shows every voter on 0.4.0 or later starts rules 3, with no request. Code that served only programs of 0.1.0 and 0.2.0 is deleted, and their indexes are made again once. |
@@ -64,7 +67,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Why we kept a leader](leaderless.md) | A leader, with votes sent to all. Having none would gain 9 ms at one site, and stall on the loss of any replica. |
 | [A benchmark that can show the targets](lean-benchmark.md) | Most members run the client's protocol straight on their sockets, all answers go to one audit that forgets what it has judged, and `--one-site` presigns the other sites' batches. The generator misses its target of 4 cores. |
 | [Executing the national load](lean-execution.md) | The streaming executor stays. Each of its largest costs was cut in turn with no change of any result, and most of the gain came from signatures and their hashes, not from the rules. |
-| [Leaving a starved gateway, and finding the best with few handshakes](leaving-and-finding-gateways.md) | A starved gateway says so and its peers report it, unless they lag too. An idle client dials one replica and rules most others out by their round trips. A crowd that loses a replica makes only the handshakes that are due. |
 | [Three limits of files that stay](limits-of-files.md) | A renewed date past retention, equal rows under a new name, and details before rules 4 were examined again. The options were judged by the code and its tests, and none was built. |
 | [Links between replicas, and the operator's way in](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
 | [Our own log, plainly appended to](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
@@ -74,6 +76,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Bounding the times of a leader that lies](lying-leader.md) | While a majority of the clocks agree, voters refuse blocks whose date or elapsed time has run over 90 s ahead of them, and no peer's report counts for more than they allow. |
 | [A majority of witnesses](majority-of-witnesses.md) | A replica believes a rebooted peer's reading of its clock, and takes a new boot date, only once a majority has borne that clock out. The boot date allows for drift, but not for time spent in doubt. |
+| [What sets the pace under overload](majority-pace.md) | Which of the leader's bounds binds under the national load, and what was changed. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
 | [Lanes, groups of signatures, and a framer beside `h2`](member-lanes.md) | Each member's connection keeps to one thread, signatures are checked in groups, and most messages of `Submit` and `Feed` bypass `h2`, which still keeps the send windows. |
 | [Limits of each member's own](member-limits.md) | No shared pools; spans of clients are retired; every gateway charges every final block to a token bucket. |
@@ -87,27 +90,27 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Observers](observers.md) | An observer is a catch-up that never ends. It asks for everything that it gets, and learns how recent it is from surveys that a current peer confirms. So it needs no new way to move blocks, and no voter waits for it. |
 | [Offers that the payee accepts](offers.md) | The offer's row is all that makes an answer count. A repeated answer is resolved from the history. |
 | [Old archives, other buckets, and a machine's limits](old-archives.md) | Each time limit covers a step of fixed size, each caller lists only the part of the archive that it needs, and the scrub keeps a position in each copy. The layout of blocks and snapshots is unchanged. |
-| [Old payments, from the archive](old-payments.md) | An observer keeps a second history that has every index and no block, and fetches each block from the archive by its address. A voter takes an old payment's receipt as the evidence for a return. |
 | [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
 | [One machine that lags, hangs or is rebuilt](one-machine-fails.md) | Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run. With seven replicas on one disk, a rebuild at the daily peak still misses its target by seconds. |
 | [What binds spreading and failover on real processes](paces-on-busy-machines.md) | At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers, which has gained only in simulation. Five latency targets are still missed. |
 | [Packages, and one JSON form](packages.md) | debhelper packs the release binary into two Debian packages that restart nothing and own no data. The containers are tested without an engine. The command line writes the contract's messages as its JSON. |
-| [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. |
 | [The parties of a message, as details](parties-in-details.md) | Each ISO 20022 transaction goes into its payment's details as canonical JSON of its elements. No schema is applied when it is sent, and the payee's message is fitted to one. |
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |
 | [The speed of reads](reads.md) | Feeds, statements and searches skim a stored block, and decode only their own requests. A block's receipts share one tree, and a Python logbook sends up to sixteen batches after one check. |
 | [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |
+| [Repairing the outline by segments](repairing-the-outline.md) | An observer's index of the archive may have gaps. Each pack is proven by its own certificate, a segment that is damaged or given up is dropped and filled again, and a client takes *too old* only from an observer that has the archive. |
 | [Replaying the log at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |
 | [Resolving by block](resolving-by-block.md) | Every lookup in the history is filed under the next page or block that it needs, and one read serves all that wait for it. A block that details have made large has a directory, so only its wanted pages are read. |
 | [Restarts that do not slow with age](restarts-at-any-age.md) | Segments lie in volumes of a thousand, and a start reads one file of heads for each. The index of ids loads on all cores. A replica with 6.5 billion ids serves 3 to 4 s after a kill. |
 | [Returns, stated currencies and identified funding](returns.md) | A return is a signed transfer that names its payment. The gateway attaches that payment's amount and date from its history, and the ledger keeps a row only for payments that were returned, for 90 days. |
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
 | [The roster, and changing the voters](roster.md) | The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 113 to 203 ms, also with three of seven dead. |
+| [The floor waits for a second archiver](second-archiver.md) | Archivers with different keys report in the ledger how far their archives reach, and a gateway lets one free only what another has reported. A cluster with one archiver still rests on that one's word. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |
-| [One send interval, and a backoff that settles](send-interval.md) | The interval is a planned part, bounded by the gateway's floor, plus a backoff that follows the leader's standing queue and holds what worked. The Rust client counts it from a message's first request. |
 | [Invariants in place of cases for settlement](settlement-invariants.md) | Under rules 5 a close, a reservation and a change of model check what must be true of the state, and no longer look for known bad histories. Each refusal comes before the central bank pays. |
 | [Each member's share of a gateway](shares-of-a-gateway.md) | A gateway's memory and its readers of the history are each shared by weighted fair queueing. Light members have a reserve, and a read ends by its cost. |
 | [Short blocks under any load](short-blocks.md) | A block holds 4 ms of execution, and a file leaves room in its gateway's window. That cut the others' p99 during a file from about 172 to 138 ms. The ceiling, the step and the peak's CPU time did not clearly improve, and a backlog can drain too slowly. |
+| [Leaving a gateway that is sick but not dead](sick-gateways.md) | A gateway says that it is slow when it stays behind the certificates, whatever the cause, and for longer after each relapse. A client also leaves one that its spare does not list, once a batch is late. It probes for a lost packet, and avoids a gateway that keeps falling silent. |
 | [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
 | [Spending the near sites' spare time, and what still binds](spare-time.md) | Near gateways batch more under heavy load, a sweep looks twice, and votes are checked from tables. A step to a million a second then had a p99 of 148 to 149 ms on a calm, warm machine, against 153 to 155. The peak's three targets, the file's, the flood's and four million a second are still missed. |
 | [Speed under loss, failover and catch-up](speed-under-faults.md) | QUIC packed small datagrams together, which made single losses look like outages, so each now has its own packet. A follower's backlog is paced, and no longer slows new blocks. The election is unchanged. |
@@ -115,11 +118,12 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. |
 | [Failing over in two hops](succession.md) | Pre-votes and votes are sent unasked. Votes that can be taken back were faster, and lost. |
 | [TCP between replicas](tcp.md) | A new leader's links are cold, and CUBIC cannot bear loss. So windows are opened in advance, and BBR is renewed before it pauses. |
+| [One machine with a thin link](thin-links.md) | A replica whose peers single it out, while its link carries less than it did, stops serving and leading. Under overload a slow leader stays. A short queue no longer throttles a gateway, and parity goes only on the paths that lose packets. |
 | [Telling timelines apart](timelines.md) | Each timeline has its own range of terms and lists its branch points, so every block and certificate shows whether it belongs. |
 | [CSV states its total](totals-of-files.md) | `file send` demands the total of CSV, and a title is never interpreted. The reader refuses only what a total cannot show. |
-| [One judgement of the leader](unfit-leaders.md) | Gateways report where their work waits, and a leader makes way when most wait too long and another could do better. That replaces six timers. A replica that has lost the lead waits three times as long each time. |
 | [What a replica may conclude when digests differ](verdicts.md) | The build may be what is wrong: a verdict is a certificate in the log, which each start checks again, and a disputed header withholds votes. |
 | [The wall clock as the witness of a lone monotonic clock](wall-clock-as-witness.md) | With fewer than two peers in touch, a replica takes off its elapsed time whatever its monotonic clock has gained on its own wall clock. That can only make a hold late. |
+| [A spare connection that can take a backlog](warm-spares.md) | A backlog goes to the spare oldest first, in messages that fit TCP's slow start. A busy client keeps the windows open there in both directions, with padded pings. The clients of a crowd scatter over several spares. |
 | [What a proof says, and what it gives away](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
 | [No part of an answer passes for the whole](whole-answers.md) | `statement.csv` streams the whole period. Later pages of all balances are rewound to the first page's height from the history. A statement of a period that has not ended is `interim`. `kestrel hold confirm` finds its hold's reference in the feed. |
 | [Gather, decide and scatter](working-set.md) | The ledger keeps its streaming executor. A working set that several threads fill and write back gives the same results, but did not shorten the serial step enough to pay for its joins. Snapshots are now encoded on several threads. |
@@ -146,17 +150,22 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Reading a genesis file](genesis-files.md) | `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total. It was partly replaced by [totals of files](totals-of-files.md). |
 | [The history: segments with unsorted hash postings](history.md) | Segments with unsorted hash postings, at a fiftieth of the CPU of a B-tree or an LSM tree. Gaps are filled downwards. It was partly replaced by [skip indexes](long-history.md), for which the postings are sorted, and by [copying from several peers](copying-history.md). |
 | [Verifying from a table for each key](key-tables.md) | Each signature is checked by itself from a comb table of its key, eight at a time with AVX-512 IFMA. The library decides whatever the tables do not accept. It was partly replaced by [executing the national load](lean-execution.md), which changed the tables' shape and their costs. |
+| [Leaving a starved gateway, and finding the best with few handshakes](leaving-and-finding-gateways.md) | A starved gateway says so and its peers report it, unless they lag too. An idle client dials one replica and rules most others out by their round trips. A crowd that loses a replica makes only the handshakes that are due. It was partly replaced by [sick gateways](sick-gateways.md) and [warm spares](warm-spares.md). 10,000 members do not connect within 3 s. |
+| [Old payments, from the archive](old-payments.md) | An observer keeps a second history that has every index and no block, and fetches each block from the archive by its address. A voter takes an old payment's receipt as the evidence for a return. It was partly replaced by [repairing the outline](repairing-the-outline.md). |
 | [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. It was partly replaced by [parity](parity.md). |
+| [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. It was partly replaced by [thin links](thin-links.md), which confines it to the paths that lose packets. |
 | [Payment ids](payment-ids.md) | The ledger remembers a minute of ids in a queue, and a gateway searches Bloom filters and an index for the older ones. Execution checks that the two cover every height. It was partly replaced by [a million offers](a-million-offers.md), which changed what a spent budget does. |
 | [One meaning, two transports](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. It was partly replaced by [budgets](budgets.md), which took the place of its limits on connections and calls. |
 | [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. It was partly replaced by [resolving by block](resolving-by-block.md). |
 | [How a replica notices that its memory has gone back](restored-memory.md) | A gateway recognises a batch by its bytes. Peers greet a replica with what they remember of its heartbeats and its clock, and a process that has forgotten either restarts by itself as untrusted. It was partly replaced by [one rule of doubt](doubt.md). |
+| [One send interval, and a backoff that settles](send-interval.md) | The interval is a planned part, bounded by the gateway's floor, plus a backoff that follows the leader's standing queue and holds what worked. The Rust client counts it from a message's first request. It was partly replaced by [a gateway in a crowd](a-gateway-in-a-crowd.md), which holds less of the backoff. 300,000 signed operations a second from 10,000 members still do not fit on one machine. |
 | [Settlement models](settlement-models.md) | Under rules 4 a currency is prefunded or net. A prefunded one has no settlements, and a net settlement moves the balance. The clearing guide had mixed the two, and so paid a payee twice. It was partly replaced by [the invariants of rules 5](settlement-invariants.md). |
 | [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. It was partly replaced by [key tables](key-tables.md), which changed the verifier and its costs. |
-| [Snapshots: when, how fast, and from whom](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. It was partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often. |
+| [Snapshots: when, how fast, and from whom](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. It was partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often, and by [the disk's budget](disk-budget.md), which sets how fast. |
 | [The state digest, and how the final state is read beneath speculation](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. It was partly replaced by [keyed sums](keyed-sums.md). |
 | [Ten thousand members on one replica](ten-thousand-members.md) | Members evicted each other because files were reserved for strangers, and a crowd behind one address evicted its own handshakes. Both are fixed, and members get a pool of threads only while they need it. It was partly replaced by [lanes](member-lanes.md). |
 | [Who waits for whom inside a replica](threads.md) | A plain thread for the protocol, apart from its sockets, with locked queues in place of channels. It was partly replaced by [senders that write to their own sockets](../measurements/tail.md), and by [running small blocks to completion](data-path.md). |
+| [One judgement of the leader](unfit-leaders.md) | Gateways report where their work waits, and a leader makes way when most wait too long and another could do better. That replaces six timers. A replica that has lost the lead waits three times as long each time. It was partly replaced by [thin links](thin-links.md). |
 | [Versions of the rules](versions.md) | Named in each header, attested by the leader, activated through the log, and pinned by golden files. It was partly replaced by [migration](migration.md). |
 | [Who may choose a number](who-numbers.md) | Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again. It was partly replaced by [logbooks on payment ids](logbooks-on-ids.md), which send no claims. |
 

@@ -4,6 +4,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 
 <!-- `check/docs --write` generates the rest of this page. -->
 
+- [An old ledger with a disk for each replica](a-disk-for-each-replica.md). The daily peak with five days of payment ids, on a model of an ordinary cloud disk for each of seven replicas, before and after the budget for background work.
 - [A million a second, and half the CPU at peak](a-million-a-second.md). Against `bf15cd4`, commit `24aea219` halved a replica's CPU time at peak, and cut the p99 of a step to a million a second from about 12 s to 168 ms. It met four of the fifteen targets that were timed, and two latencies are worse than on `67a57eef`.
 - [The attacks](attacks.md). 28 attackers in processes of their own, and what each did before and after the defences.
 - [The baseline](baseline.md). The first commit that did the whole job, against which later work is measured.
@@ -23,6 +24,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 - [From the baseline to the floor, and to a million a second](speed.md). One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation.
 - [Where the last five milliseconds go, and whose the tail is](tail.md). Indexes are written and files freed a little at a time, freed memory is kept, the log writes over zeros, and senders write to their own sockets.
 - [The lanes' loop, the lean executor and the deeper pipeline, against 0.3.0](the-lane-loop-and-the-lean-executor.md). Signed offers take a follower 1.5 cores in place of 2.7, and 10,000 members at 300,000 a second wait 0.5 to 0.7 s in place of 12. Every latency target is still missed.
+- [The limits on seven machines](the-limits-on-seven-machines.md). The national load, an overload and faults on seven machines of 8 cores, before and after the work on speed for 0.5.0.
 - [The whole target on separate machines](the-whole-target.md). What seven machines with 8 cores and 32 GiB carry with 250 million accounts and 10,000 members, and how a killed or emptied replica comes back under that load.
 - [Where the tails of two million a second and of the daily peak come from](where-the-tails-come-from.md). Two million a second are over 90% of what the leader admits on one machine, so a few percent of CPU time decide between 250 ms and seconds, under 0.3.0 too. The daily peak waits for cores, and not for links or intervals.
 - [Where the time goes](where-the-time-goes.md). At the daily peak a payment waits mostly for the network. Under the national load the leader held back the largest members while a third of the cores were idle. One quiet machine now carries a million a second at 280 ms. On seven contended ones, with 250 million accounts, the slowest follower set a far lower rate.

@@ -55,7 +55,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A second review of the fixes to retention, backups and starts](second-review-of-store-fixes.md).
 - [A review of settlement under rules 5](settlement-under-rules-5.md). An independent test of [the invariants](../decisions/settlement-invariants.md) on real processes found three faults and one misleading message. All are fixed.
 - [A seventh review of recovery](seventh-recovery-review.md). The old cluster's history could replace a restored cluster's own, and a power cut could strand blocks. A start now checks every file first, and continues its log from the history.
-- [An attack on the client port's fixes and the shares of a gateway](shares-of-a-gateway.md). No crash, gap or starvation. One lead is partly fixed, one is a cost, and one is open.
+- [An attack on the client port's fixes and the shares of a gateway](shares-of-a-gateway.md). No crash, gap or starvation. One lead is partly fixed, one is a cost, and one has been fixed since.
 - [A sixth review of recovery](sixth-recovery-review.md). Files of a later timeline that was given up still spread, and the runbook for a restore has gaps.
 - [Review of skimmed blocks, shared receipt trees and the Python logbook's rounds](skims-and-logbook-rounds.md). Skims and excerpts held. Sending several batches for each check had brought two defects into Python's logbook: a repeated name could be both refused and paid, and a rate limit left many names unknown.
 - [A reading of the smaller limits of security](smaller-limits-of-security.md). Of seven listed limits, one did not show and one is narrowed by rules 3. The others stay.

@@ -92,6 +92,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for settlement and expiries under rules 5](settlement-under-rules-5.md).
 - [Tests changed for the shares of a gateway, and for the port's fuzz target](shares-of-a-gateway.md).
 - [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
+- [Two tests changed with the rules for sick gateways](sick-gateways.md).
 - [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
 - [Changed tests: the simulator](simulator.md).
 - [Changed tests: since 05ba69b](since-05ba69b.md).
@@ -102,6 +103,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The case of a slow uplink waits for its load](slow-uplink.md).
 - [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
+- [Snapshots keep their pace](snapshots-keep-their-pace.md).
 - [Tests changed for the status page, a fork under a lost pack, titles and killed commands](status-and-forks.md).
 - [The checks that release 0.2.0 loosened are strict again](strict-again.md). An audit found eleven groups of checks that had been loosened or never run, K94 to K104. This page says what each now demands, and what it still excuses.
 - [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
