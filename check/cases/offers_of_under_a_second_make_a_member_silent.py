@@ -1,4 +1,4 @@
-# Verdict: fails (directory)
+# Verdict: holds (directory)
 """Member 2 has three offers of an hour open, which are a moment old. Another member makes it three offers of 1 ms,
 which nobody could answer, and they expire.
 

@@ -1,6 +1,6 @@
 # Offers of under a second make a member silent
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ An independent test of the core found it. A member had three offers of an hour o
 
 ## Fix
 
-None yet. It should count an expiry only if a counted offer can be due by then.
+The first three expiries count only if as many counted offers are due by then. Remembering the short offers would be exact, but a member could make a million a second.
 
 ## Test
 
-[`offers_of_under_a_second_make_a_member_silent`](../../../check/cases/offers_of_under_a_second_make_a_member_silent.py) is expected to fail.
+[`offers_of_under_a_second_make_a_member_silent`](../../../check/cases/offers_of_under_a_second_make_a_member_silent.py).

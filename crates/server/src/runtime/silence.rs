@@ -15,6 +15,8 @@ const LIFETIME_MS_MIN: u32 = 1000;
 /// A member is silent once it has answered nothing for this long, or has let this many offers expire.
 const SILENT_AFTER_US: u64 = 60_000_000;
 const SILENT_AFTER_EXPIRIES: u64 = 3;
+/// An offer expires by elapsed time, which the date may trail a little.
+const DUE_MARGIN_US: u64 = 100_000;
 /// It is reported until this long after the last of those offers was due to expire.
 const REPORTED_FOR_US: u64 = 300_000_000;
 
@@ -33,10 +35,41 @@ pub struct Unanswered {
     pub expired: u64,
 }
 
+struct Watched {
+    unanswered: Unanswered,
+    /// When the first of those offers are due, rising. The event of an expiry does not say how long its offer lasted,
+    /// so it counts only if one of these can have ended.
+    first_due: [Timestamp; SILENT_AFTER_EXPIRIES as usize],
+}
+
+impl Watched {
+    fn new(member: MemberId, now: Timestamp) -> Self {
+        let unanswered =
+            Unanswered { member: Some(member), since: now, until: now, offers: 0, expired: 0 };
+        Self { unanswered, first_due: [Timestamp(u64::MAX); _] }
+    }
+
+    fn note_offer(&mut self, mut due: Timestamp) {
+        let own = &mut self.unanswered;
+        (own.offers, own.until) = (own.offers + 1, own.until.max(due));
+        for first in &mut self.first_due {
+            (*first, due) = (due.min(*first), due.max(*first));
+        }
+    }
+
+    fn note_expiry(&mut self, now: Timestamp) {
+        let own = &mut self.unanswered;
+        let next = self.first_due.get(own.expired as usize);
+        if next.is_none_or(|due| due.0 <= now.0.saturating_add(DUE_MARGIN_US)) {
+            own.expired = own.offers.min(own.expired + 1);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Silences {
     pub(crate) expired: Counter,
-    unanswered: Mutex<HashMap<MemberId, Unanswered, foldhash::fast::RandomState>>,
+    unanswered: Mutex<HashMap<MemberId, Watched, foldhash::fast::RandomState>>,
 }
 
 impl Unanswered {
@@ -62,19 +95,11 @@ impl Silences {
                 EventKind::Offered { lifetime_ms, .. }
                     if lifetime_ms >= LIFETIME_MS_MIN && payer != member =>
                 {
-                    let new = Unanswered {
-                        member: Some(member),
-                        since: now,
-                        until: now,
-                        offers: 0,
-                        expired: 0,
-                    };
-                    let own = all.entry(member).or_insert(new);
-                    if own.is_over(now) {
-                        *own = new;
+                    let own = all.entry(member).or_insert_with(|| Watched::new(member, now));
+                    if own.unanswered.is_over(now) {
+                        *own = Watched::new(member, now);
                     }
-                    let due = Timestamp(now.0.saturating_add(u64::from(lifetime_ms) * 1000));
-                    (own.offers, own.until) = (own.offers + 1, own.until.max(due));
+                    own.note_offer(Timestamp(now.0.saturating_add(u64::from(lifetime_ms) * 1000)));
                 }
                 EventKind::OfferEnded(_, end) => {
                     if end == OfferEnd::Expired {
@@ -83,7 +108,7 @@ impl Silences {
                     if (index as usize) < requests {
                         all.remove(&member);
                     } else if let Some(own) = all.get_mut(&member) {
-                        own.expired = own.offers.min(own.expired + 1);
+                        own.note_expiry(now);
                     }
                 }
                 _ => {}
@@ -93,11 +118,13 @@ impl Silences {
 
     /// The members that are silent, the longest first.
     pub(crate) fn silent(&self, now: Timestamp) -> Vec<Unanswered> {
-        let is_silent = |it: &&Unanswered| {
+        let is_silent = |it: &Unanswered| {
             let is_long = now.0.saturating_sub(it.since.0) >= SILENT_AFTER_US;
             (is_long || it.expired >= SILENT_AFTER_EXPIRIES) && !it.is_over(now)
         };
-        let mut silent = Vec::from_iter(self.unanswered.lock().values().filter(is_silent).copied());
+        let mut silent = Vec::from_iter(
+            self.unanswered.lock().values().map(|it| it.unanswered).filter(is_silent),
+        );
         silent.sort_unstable_by_key(|it| (it.since, it.member));
         silent
     }
@@ -143,6 +170,18 @@ mod tests {
         note(&silences, 400, 2, EventKind::OfferEnded(ID, OfferEnd::Accepted));
         note(&silences, 400, 3, EventKind::Offered { id: ID, lifetime_ms: 1000 });
         assert_eq!(silent(401), [5]);
+    }
+
+    #[test]
+    fn the_expiries_of_short_offers_are_not_taken_for_those_of_long_ones() {
+        let silences = Silences::default();
+        for lifetime_ms in [30_000, 2000, 20_000, 1, 1, 1] {
+            note(&silences, 0, 2, EventKind::Offered { id: ID, lifetime_ms });
+        }
+        for (seconds, silent) in [(0, 0), (2, 0), (2, 0), (2, 0), (20, 0), (30, 1)] {
+            note(&silences, seconds, 2, EventKind::OfferEnded(ID, OfferEnd::Expired));
+            assert_eq!(silences.silent(at(seconds)).len(), silent);
+        }
     }
 
     #[test]
