@@ -1,11 +1,10 @@
-"""An open bug, which docs/known-issues.md lists."""
+"""A payment is dated when its token signs it, and not when it begins to wait for that."""
 
 import os
 import subprocess
 import time
 from pathlib import Path
 
-import pytest
 from banks import balance
 from cluster import FUNDS, KESTREL
 from test_hsm import register, tokens  # noqa: F401
@@ -13,11 +12,6 @@ from test_hsm import register, tokens  # noqa: F401
 ABSENCE_S = 75
 
 
-class NotPaid(Exception):
-    """Only this is expected, so that a failed set-up still fails the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=NotPaid, reason="the payment is dated before it waits for the token")
 def test_a_payment_waits_for_its_token_until_its_deadline(home: Path, tokens: Path) -> None:  # noqa: F811
     register(home)
     [token] = tokens.iterdir()
@@ -28,5 +22,4 @@ def test_a_payment_waits_for_its_token_until_its_deadline(home: Path, tokens: Pa
         time.sleep(ABSENCE_S)
         assert command.poll() is None
         (home / "pulled").rename(token)
-    if balance(home, 201) != FUNDS + 7:
-        raise NotPaid(f"the command exits with {command.returncode}")
+    assert balance(home, 201) == FUNDS + 7, f"the command exits with {command.returncode}"

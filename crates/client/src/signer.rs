@@ -24,6 +24,8 @@ use crate::{Client, Error, Obstacle};
 
 /// A key that has failed is tried again after this long.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A payment that has waited so long for its first signature would leave with too little of its 45 s.
+const REDATED_AFTER_S: u32 = 20;
 
 /// Makes the Ed25519 signatures of one key, wherever that is kept.
 pub trait Sign: Send + Sync {
@@ -164,6 +166,23 @@ impl Signer {
                 payment.created_s = now_s;
             }
         }
+    }
+
+    /// Likewise while the key may keep the requests waiting. `unsent` lists those that were dated here and have never
+    /// left, which are dated again before the ledger would find them too old.
+    pub(crate) fn date_unsent(&self, requests: &mut [Request], unsent: &mut Vec<usize>) {
+        if self.key.as_ref().is_some_and(|it| it.jobs.is_some()) {
+            let outdated_s = clock_s().saturating_sub(REDATED_AFTER_S);
+            for (at, request) in requests.iter_mut().enumerate() {
+                let Operation::Identified(payment) = &mut request.operation else { continue };
+                if payment.created_s == 0 {
+                    unsent.push(at);
+                } else if payment.created_s < outdated_s && unsent.contains(&at) {
+                    payment.created_s = 0;
+                }
+            }
+        }
+        self.date(requests);
     }
 
     /// Dates no later payment before this certified `date`, and says whether it is ahead of this machine's clock.

@@ -1,6 +1,6 @@
 # A payment fails if its token is away for over 45 s
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The payment is dated before it waits for its signature.
 
 ## Fix
 
-None yet. It should be dated again after the wait.
+A payment that has waited 20 s for its first signature is dated again. One that has left keeps its date, which is what stops a gateway from having one call paid twice.
 
 ## Test
 
-[`check/connector/test_absent_token.py`](../../../check/connector/test_absent_token.py) is expected to fail.
+[`check/connector/test_absent_token.py`](../../../check/connector/test_absent_token.py).
