@@ -288,7 +288,7 @@ impl Feed {
 
     /// Makes the page at once if memory has it, and otherwise begins to read the history.
     fn begin_read(&mut self, through: Height) -> Option<Read> {
-        let Self { member, next: from, only_events, .. } = *self;
+        let Self { member, next: from, only_events, last, .. } = *self;
         let (reader, convert) = (self.key.identity.member, self.converter(through));
         let query = FeedQuery { member, from, limit: self.page_transfers, only_events };
         self.page_transfers = (2 * self.page_transfers).min(PAGE_TRANSFERS_MAX);
@@ -299,8 +299,9 @@ impl Feed {
         if let Some(page) = self.service.gateway.history().live_page(query, through) {
             return Some(Ok(convert(page)));
         }
-        let (service, read) =
-            (self.service.clone(), move |it: &History| it.feed_page(query).map(convert));
+        let (service, read) = (self.service.clone(), move |it: &History| {
+            it.feed_page_through(query, last).map(convert)
+        });
         self.reading.spawn(async move {
             service.read_on(&service.readers, (reader, PAGE_TIME), read).await
         });

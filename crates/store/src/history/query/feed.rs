@@ -124,7 +124,12 @@ impl<D: Disk> HistoryReader<D> {
 
     /// One page of a feed.
     pub fn feed_page(&self, query: FeedQuery) -> Result<Feed, Unavailable> {
-        let (FeedQuery { member, from, .. }, newest) = (query, self.newest());
+        self.feed_page_through(query, self.newest())
+    }
+
+    /// Likewise, without looking beyond the block `last`, so that a later one which is lost does not fail it.
+    pub fn feed_page_through(&self, query: FeedQuery, last: Height) -> Result<Feed, Unavailable> {
+        let (FeedQuery { member, from, .. }, newest) = (query, self.newest().min(last));
         if let Some(page) = self.live_page(query, newest) {
             return Ok(page);
         }
