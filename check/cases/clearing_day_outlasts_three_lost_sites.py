@@ -55,7 +55,7 @@ for seconds in 0.15, 0.25, 0.35, 0.5:
         cluster.cli("file", "send", "wages.csv", "--message-id", "a", "--total", TOTAL, member=1, seconds=seconds)
 
 with ThreadPoolExecutor(6) as pool:
-    sending = pool.submit(run, f"file send wages.csv --message-id b --total {TOTAL} {PATIENT}", 1)
+    sending = pool.submit(run, f"file send wages.csv --message-id b --again --total {TOTAL} {PATIENT}", 1)
     time.sleep(0.2)
     cluster.stop(0, 1, 2)
     sending.result()
@@ -67,7 +67,7 @@ with ThreadPoolExecutor(6) as pool:
         shutil.move(f"{i}.key", cluster.dir / f"replica-{i}/signing.key")
     cluster.start(*keys)
     assert cluster.ready(*keys)
-    sending = pool.submit(run, f"file send wages.csv --message-id c --total {TOTAL} {PATIENT}", 1)
+    sending = pool.submit(run, f"file send wages.csv --message-id c --again --total {TOTAL} {PATIENT}", 1)
     closing = pool.submit(run, f"day close 2020-01-01 {PATIENT}")
     order(change := f"roster change --promote 7,8,9 --drop 0,1,2 --timeout {PATIENCE_S}")
     run(change)

@@ -1,8 +1,7 @@
-# Verdict: fails (aliases)
+# Verdict: holds (aliases)
 """Python 0.5.0 pays a text and returns under a UUID. A connector that is still 0.4.0 is given the same instructions.
 
-Python's short calls only look their aliases up, so nothing stops it. Control: the calls are long batches, which do
-claim.
+Python's short calls only looked their aliases up, so nothing stopped it. Control: the calls are long batches.
 """
 
 import uuid

@@ -1,12 +1,13 @@
 # Verdict: holds (reconciled)
 """After a recovery, a hub makes a new pacs.008 whose CreDtTm has no offset, as ISO 20022 allows and many hubs write it.
 
-Promised: only an instruction that is older than the recovery is a conflict. What happens: its time is read as that of
-UTC+14, so every such message gets 409 for up to 14 hours (26 in the west). With --control there is no recovery.
+Its bytes are also those of a message from the east that was refused before the recovery. So it must be paid once the hub
+has named the recovery, or if no zone makes it older, and not otherwise. With --control there is no recovery.
 """
 
 import os
 import time
+from datetime import UTC, datetime, timedelta
 
 from after_recovery_kit import lose_two, post
 from files_kit import CONTROL, Office, interbank, now, pacs_008, redated, tag, verdict
@@ -29,5 +30,7 @@ def new(name, made):
 
 
 assert post(hub, new("A", now()), "format=json")[0] == 200
-code = post(hub, new("B", now().removesuffix("Z")), "format=json")[0]
-verdict(code != 200 and f"a message that was made after the recovery gets {code}")
+local, timeline = new("B", now().removesuffix("Z")), office.api(0, "/v1/clients/0").get("timeline", 0)
+eastmost = new("C", f"{datetime.now(UTC) + timedelta(hours=14):%Y-%m-%dT%H:%M:%S.%f}")
+codes = [post(hub, *it)[0] for it in ((local, ""), (local, f"after-recovery={timeline}"), (eastmost, ""))]
+verdict(codes != [200 if CONTROL else 409, 200, 200] and f"messages that were made after the recovery get {codes}")

@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """The operator retires the one client number under which late files are recorded. The member then sends a new one.
 
 Promised (docs/files.md): a file that is older than the history and was never sent is paid with --late.

@@ -20,6 +20,10 @@ office = Office("0.3.0", replicas=1).open()
 old, long, early, unupgraded = message("old"), message("long", 20), message("early"), message("unupgraded")
 table = "from,to,amount,details\n101,201,1.00,For Example Mill\n"
 assert office.send_by_previous(old, "--settle") == office.send_by_previous(long, "--settle") == 0
+office.vouches = False
+code, said = office.send("early", early, 1, "--settle")
+assert code == 1 and "need rules 4" in said and office.gained(201) == 200
+office.sent("early", early, 1, "--settle --without-details")
 assert "need rules 4" in office.sent("early", early, 1, "--settle")
 code, said = office.send("table.csv", table, 1)
 assert code == 1 and "need rules 4" in said and office.gained(201) == 300

@@ -1,4 +1,4 @@
-# Verdict: fails (files)
+# Verdict: holds (files)
 """A CSV file has a text between `amount` and `to`, and a number in a later cell. Every cell is quoted.
 
 Promised (docs/files.md): "The columns come in any order". Release 0.3.0 paid such a file.

@@ -1,4 +1,4 @@
-# Verdict: fails (connector)
+# Verdict: holds (connector)
 """A bank sends a SEPA Instant pacs.008.
 
 Since 5 October 2025 that scheme's time-out is 7 s from `AccptncDtTm`, and at 10 s the payer's bank must give its

@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** Each way in keeps its released id, and first claims the ids that the other ways would derive. The libraries look them up where they can.
+**Summary:** Each way in keeps its released id, and first claims the ids that the other ways would derive. Release 0.4.0 claims nothing, so from rules 5 on the ledger finds its texts in the details.
 
 ## The problem
 
@@ -17,12 +17,13 @@ The connector, CSV, the commands and the libraries [derive different ids](../../
 | Look every alias up | Two ways that race both find nothing, and a file takes a read for each row |
 | **Claim each alias, and then pay** | Chosen for the connector, files, the commands and `pay_named`. It also stops an earlier release that comes second |
 | Claim for all CSV | It doubled the history that a file takes, so an existing case of a member with a small allowance never finished. CSV now looks up what its member's limits cannot afford |
-| Claim in every library call | Built first in Rust. An existing test that reads its own feed failed, as a member's program could |
-| **Look up in the libraries** | Chosen. The other ways claim the library's id, so the ledger decides a race, and the lookup only finds what an earlier release paid. Python claims in a long batch, and where the other way cannot |
+| **Claim in every library call** | Built first in Rust. An existing test that reads its own feed failed, as a member's program could. Chosen the second time, with the libraries' feeds leaving those claims out |
+| Look up in the libraries | Chosen at first. It found what an earlier release had paid, but left nothing that stopped one which came second |
 | Claim the bare hash of a text `RtrId` | That text is unique only within its payment, so it could bar another instruction. It is looked up, and a library that has the text claims |
+| **Claim the id that a return would have if that hash were its UUID** | Chosen. It is made with the payment's id, so it bars nothing else, and a command or a library that has only the hash claims it anyway |
 
 A claim names its subject. So a UUID that is also the payment's own, or another payment's return's, bars nothing. A row that is recorded itself keeps its outcome, whatever has become of its aliases.
-Files, the commands and `pay_named` look at their own id before they claim, so that a connector which died after its claim can still pay. Two ways that truly race can bar each other, and then neither pays.
+Files, the commands and the libraries' short calls look at their own id before they claim, so that a connector which died after its claim can still pay. Two ways that truly race can bar each other, and then neither pays.
 
 One wrong guess was that a library needs the text as a new argument. Python's `payment_id_of` returns a string that remembers it, so programs gain without a change. [Its first form had gaps](../bugs/clients/python-aliases.md).
 
@@ -41,6 +42,29 @@ These are medians in ms, from two alternating runs with one replica on three cor
 | An array of 10,000 with texts | 382, 350 | 563, 565 |
 | CSV of 10 rows with texts | 98, 88 | 142, 139 |
 | CSV of 100,000 rows with texts | 2,414, 2,040 | 4,765, 4,610 |
+
+A library's short call now reads its own id and claims, where it read each alias through the log. A return or a recall by a library takes one more trip, and counts as five transfers. Neither was timed.
+
+## A bare hash beside an earlier release
+
+`--id` and gRPC have only `H(text)`, and an earlier connector pays `H("transaction", text)` with no claim. Neither sender can derive the other's id, so no client can stop the second.
+
+| Option | Result |
+|---|---|
+| Have rules 5 refuse every text of 0.4.0's | Not built. It stops sound payments |
+| Have the command search for the text in the member's payments | Not built. With no reference that reads the whole feed, and it does nothing if the old connector comes second |
+| Have the gateway look the alias up | Not built. A gateway that lags would miss it, and it does nothing if the bare hash comes second |
+| **Have the ledger read the text in the details, and use both ids up** | Chosen. It holds in either order and in a race, and also for a library or CSV of 0.4.0. Any other request pays one comparison of its client number |
+| Put the second id in the history's index too | Not built. It would carry that past the table's 16 to 33 million ids, and back to payments from before rules 5, but every replica would have to index its history again |
+
+Release 0.4.0 marks its requests by a client number. This release makes its own claims, which the rule would take for payments, so it has another number.
+If this release's connector has claimed and died, that of 0.4.0 now gets a conflict, and only this one can pay. The second id is in no block, so a lookup of it finds nothing, and a gateway that lacks old history calls it too old.
+
+### Where no fix is possible
+
+Release 0.3.0 sends no details, and neither does 0.4.0 with `--without-details` or before rules 4. Take two histories with equal accounts, amounts, references and times. In both, that release pays the `TxId` `s`. In the first, gRPC then pays `H(s)`, and in the second `H(t)` for another text `t`, as the next instalment.
+The first must be refused and the second paid. All that the ledger or the second sender has of `s` is hashes of strings that hold it, and all that they have of the second text is its hash. To tell the histories apart is to find whether one unknown text lies behind both, and with BLAKE3 that means guessing the text. A text of 35 characters cannot be guessed.
+The order makes no difference. Refusing every equal payment under a hash would refuse the instalment, and would miss a copy whose reference differs. `bare_hash_repeats_what_an_earlier_release_paid.py` shows both orders.
 
 ## Could new rules win the trip back?
 

@@ -23,6 +23,6 @@ A lost refusal, a lost payment and an instruction that waited out the outage lea
 An acceptance has no date, so it is held back if its offer has been open since before the recovery.
 
 One wrong guess was that the timeline's first block shows when the recovery was. After a restore that block keeps the backup's date, and taking the first with a term was not enough either, so the search now finds the first later date.
-A `CreDtTm` with no offset was first read as the earliest that it can mean, which refused every new message for 14 hours. It is now read in the sender's zone.
+A `CreDtTm` with no offset was first read as the earliest that it can mean, which refused every new message for 14 hours. It was then read in the sender's zone, which let a [refused instruction settle](../bugs/recovery/fast-date-outlives-a-recovery.md), so it is the earliest again.
 
 Undated CSV may be of any age. The file's time on disk was ruled out as evidence, since a copy renews it.

@@ -1,6 +1,6 @@
 # A file's name stands for one list of rows
 
-**Status:** current. The search for old payments [no longer ends](../bugs/files/unfinished-search.md) before the file's dates.
+**Status:** current. The search for old payments [no longer ends](../bugs/files/unfinished-search.md) before the file's dates, and [two kinds of copy](copies-of-files.md) are now recognised.
 
 **Summary:** Every file has a name, which a claim binds to its rows. Any change but added rows sends nothing, and files are never compared with each other.
 

@@ -60,6 +60,14 @@ A ledger that recorded such settlements under rules 4 has its next close refused
 Rules 5 make none of it worse, but cannot undo it. A prefunded currency that rules 4 let go of net with one account overdrawn and its credit in another can still spend that credit. The state is the same as that of
 an overdraft which was cut while drawn, where the other account may pay. Bounding each payment by the member's sum would read one more row for every payment, and change that rule too. The upgrade steps have the operator look for such accounts.
 
+`credit_that_rules_4_left_in_a_second_account_is_spent.py` shows it, and is expected to fail. These fixes were designed, and none was built:
+
+| Option | Result |
+|---|---|
+| Refuse the activation while such an account exists | The credit can be spent under rules 4 meanwhile, and their other faults stay too |
+| Block the member's other accounts at the activation, or set them off | It stops or moves a sound member's money, unasked, if its overdraft was merely cut |
+| Mark such positions at the activation, and bound their payments by the sum of their balances until a close finds the accounts covered | It is sound, and a payment already reads the position. But it needs a new field in the row that every payment hashes, and denies those members their other overdrafts meanwhile |
+
 ## What a test of it found
 
 - A change to net first let a member stay past its cap if its exposure did not rise. A prefunded close can leave a hold there with no cap cut, so the change now demands the cap outright. Only a close keeps that allowance.

@@ -145,6 +145,7 @@ impl From<&Request> for pb::Request {
             Operation::Offer { transfer, lifetime_ms } => Wire::Offer(Box::new(pb::Offer {
                 transfer: Some(transfer.into()),
                 lifetime_ms: *lifetime_ms,
+                deadline_us: request.operation.deadline().map(|it| it.0),
             })),
             Operation::Accept { payer, id } => {
                 Wire::Accept(pb::Accept { payer: payer.0, payment_id: id.to_string() })
@@ -164,7 +165,10 @@ impl From<&Request> for pb::Request {
                 reason: it.of.reason.to_string(),
             })),
             // A wrapper inside itself has no form on the wire, and a request with no operation is invalid.
-            Operation::Identified(_) | Operation::InCurrency(_) | Operation::Detailed(_) => {
+            Operation::Identified(_)
+            | Operation::InCurrency(_)
+            | Operation::Detailed(_)
+            | Operation::Until(_) => {
                 return Self::default();
             }
         };
@@ -224,6 +228,7 @@ impl TryFrom<pb::Request> for Request {
             }),
             Wire::Offer(it) => {
                 Operation::Offer { transfer: required(it.transfer)?, lifetime_ms: it.lifetime_ms }
+                    .until(it.deadline_us.map(Timestamp))
             }
             Wire::Accept(it) => {
                 Operation::Accept { payer: MemberId(it.payer), id: payment_id(&it.payment_id)? }

@@ -225,7 +225,7 @@ impl Feed {
             None => self.open().await?,
         };
         // The stream has moved past this page and the cursor has not, so the two must part.
-        let (page, next) = decode(page).inspect_err(|_| self.pages = None)?;
+        let (mut page, next) = decode(page).inspect_err(|_| self.pages = None)?;
         self.cursor = next;
         let heights = [
             page.entries.last().map(|it| it.place.height),
@@ -236,6 +236,11 @@ impl Feed {
         if let Some(last) = heights.into_iter().flatten().max() {
             self.client.observe(last.0);
         }
+        // A library makes these claims unasked, so its program knows nothing of them.
+        page.entries.retain(|entry| {
+            let sent = entry.sent.as_ref().filter(|it| it.client == 0);
+            sent.is_none_or(|it| crate::Subject::claimed_for(&it.request.operation).is_none())
+        });
         Ok(page)
     }
 

@@ -31,7 +31,7 @@ impl Client {
         notice: Notice,
         details: Option<Details>,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        self.check_and_pay(id, Operation::from(notice).with_details(details))
+        self.claim_and_pay(id, Operation::from(notice).with_details(details))
     }
 }
 

@@ -244,6 +244,11 @@ impl Client {
         }
     }
 
+    /// The first number of each range that the member's client `number` has used, rising, read linearizably.
+    pub async fn range_starts(&self, number: u64) -> Result<Vec<Seq>, Error> {
+        Ok(self.all_used(number).await?.used.iter().map(|it| Seq(it.first)).collect())
+    }
+
     /// The numbers that the member's client `number` has used, read linearizably.
     pub(crate) async fn used(
         &self,

@@ -46,7 +46,7 @@ impl Client {
         id: PaymentId,
         returned: Return,
     ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        self.check_and_pay(id, returned.into())
+        self.claim_and_pay(id, returned.into())
     }
 
     /// The one payment of this id that the member has received. It is [`Error::NotFound`] if there is none, and

@@ -53,7 +53,7 @@ impl Client {
         id: PaymentId,
         operation: Operation,
     ) -> Result<Decision, Error> {
-        Box::pin(self.check_aliases(id, &operation)).await?;
+        self.claim_aliases_of(Some(since), id, &operation).await?;
         self.submit_since(None, since, 0, Seq(0), operation.with_id(id)).await
     }
 

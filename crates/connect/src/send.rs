@@ -43,6 +43,7 @@ const ARRIVAL_MAX: Duration = Duration::from_secs(30);
 struct Options {
     terms: Terms,
     is_late: bool,
+    is_again: bool,
     is_early: bool,
     /// Whether any of the above was given.
     has_any: bool,
@@ -80,9 +81,11 @@ impl Options {
         };
         let (is_late, is_early) =
             (query.flag("late")? == Some(true), query.flag("early")? == Some(true));
+        let is_again = query.flag("again")? == Some(true);
         query.finish().map(|()| Self {
             terms,
             is_late,
+            is_again,
             is_early,
             has_any,
             format,
@@ -126,7 +129,7 @@ impl Connector {
             .for_each(|it| it.after_recovery = options.after_recovery);
         match input {
             Input::Message(mut file) => {
-                file.is_late = options.is_late;
+                (file.is_late, file.is_again) = (options.is_late, options.is_again);
                 file.due.take_if(|_| options.is_early);
                 let sent = self.express.send(&file).await.map_err(unsent)?;
                 let Sent { statuses, shortfall, .. } = &sent;

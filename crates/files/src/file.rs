@@ -34,6 +34,8 @@ pub struct PaymentFile {
     pub created: Option<Timestamp>,
     /// Whether its sender vouches that nothing which the ledger cannot show has paid any of it, whatever its date.
     pub is_late: bool,
+    /// Whether its sender means to pay once more the rows that a file of another name has just had.
+    pub is_again: bool,
     /// The timeline with whose recovery its sender has reconciled it. Without that, a file from before the recovery pays
     /// nothing new.
     pub after_recovery: Option<TimelineId>,
@@ -41,8 +43,6 @@ pub struct PaymentFile {
     pub lacks_total: bool,
     /// In the order of the file.
     pub items: Vec<Item>,
-    /// The time of its making as it states that, to compare with a recovery. No attempt at it is older.
-    pub(crate) instructed: Option<Timestamp>,
     /// The earliest time that it states, as that of its making or of a payment.
     pub(crate) earliest: Option<Timestamp>,
     /// The IBANs that its directory lists for each account.
@@ -291,13 +291,18 @@ impl Item {
         }
     }
 
-    /// Its operation without details, if it is a payment. An offer lasts for at most so long.
-    pub(crate) fn payment(&self, lifetime_ms_max: u32) -> Option<Operation> {
+    /// Its operation without details, if it is a payment. An offer lasts for at most so long, and settles only before
+    /// the `deadline`.
+    pub(crate) fn payment(
+        &self,
+        lifetime_ms_max: u32,
+        deadline: Option<kestrel_types::Timestamp>,
+    ) -> Option<Operation> {
         let Action::Pay { transfer, currency, lifetime_ms } = self.action.clone() else {
             return None;
         };
         let payment = match lifetime_ms.map(|it| it.min(lifetime_ms_max)) {
-            Some(lifetime_ms) => Operation::Offer { transfer, lifetime_ms },
+            Some(lifetime_ms) => Operation::Offer { transfer, lifetime_ms }.until(deadline),
             None => Operation::Transfer(transfer),
         };
         Some(payment.in_currency(currency).with_id(self.id))

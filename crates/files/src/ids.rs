@@ -97,6 +97,7 @@ impl Aliases {
         let mut claimed = subject.ids(name);
         let is_local = subject != Subject::Payment && name.parse::<PaymentId>().is_err();
         let sought = is_local.then(|| claimed.remove(0));
+        claimed.extend(is_local.then(|| subject.alias_of_hash(name)));
         claimed.retain(|it| *it != own);
         claimed.shrink_to_fit();
         Self { subject, claimed, sought }

@@ -22,5 +22,5 @@ pub use directory::Directory;
 pub use file::{Action, Due, FileError, Item, Names, Original, PaymentFile, Terms};
 pub use known::KnownPayments;
 pub use read::{INSTRUCTIONS_MAX, Input, Unreadable, earliest_time};
-pub use send::{Doubt, Express, LATE_CLIENT, SendError, Sent, Shortfall, Status, send};
+pub use send::{Doubt, Express, SendError, Sent, Shortfall, Status, send};
 pub use text::in_charset;

@@ -14,7 +14,9 @@ use std::{
     mem,
 };
 
-use kestrel_types::{BLOCK_OFFER_EXPIRIES_MAX, Elapsed, Height, Reference, RulesVersion};
+use kestrel_types::{
+    BLOCK_OFFER_EXPIRIES_MAX, Elapsed, Height, Reference, RulesVersion, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,6 +38,7 @@ const MIXED: Slot = Slot::MAX;
 
 /// An open offer, in two lines of the cache.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 #[repr(align(64))]
 pub(crate) struct OfferRow {
     pub(crate) name: IdKey,
@@ -46,7 +49,50 @@ pub(crate) struct OfferRow {
     /// From the first block at which the elapsed time reaches this, it can only expire.
     pub(crate) expires: Elapsed,
     pub(crate) made_at: Height,
+    pub(crate) deadline: Deadline,
     pub(crate) reference: Reference,
+}
+
+const _: () = assert!(size_of::<OfferRow>() == 128);
+
+/// The date from which an offer cannot settle, or zero if it has none. A leaf has room for 56 bits of it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Deadline(u64);
+
+impl Deadline {
+    const MAX: u64 = (1 << 56) - 1;
+
+    #[inline]
+    pub(crate) fn new(date: Option<Timestamp>) -> Self {
+        Self(date.map_or(0, |it| it.0.min(Self::MAX)))
+    }
+
+    #[inline]
+    pub(crate) fn has_come(self, now: Timestamp) -> bool {
+        self.0 != 0 && self.0 <= now.0
+    }
+}
+
+/// A row in a snapshot. The deadline shares the number that holds the height, so a row with none is stored as under
+/// rules 4.
+#[derive(Serialize, Deserialize)]
+struct Stored(IdKey, Slot, Slot, i64, Elapsed, u128, Reference);
+
+impl From<OfferRow> for Stored {
+    #[inline]
+    fn from(it: OfferRow) -> Self {
+        let made = u128::from(it.deadline.0) << u64::BITS | u128::from(it.made_at.0);
+        Self(it.name, it.from, it.to, it.amount, it.expires, made, it.reference)
+    }
+}
+
+impl From<Stored> for OfferRow {
+    #[inline]
+    fn from(Stored(name, from, to, amount, expires, made, reference): Stored) -> Self {
+        let made_at = Height(made as u64);
+        let deadline = Deadline::new(Some(Timestamp((made >> u64::BITS) as u64)));
+        Self { name, from, to, amount, expires, made_at, deadline, reference }
+    }
 }
 
 impl Row for OfferRow {
@@ -67,14 +113,18 @@ impl Row for OfferRow {
 
     #[inline]
     fn leaf(&self) -> Self::Leaf {
-        let Self { name: (payer, id), from, to, amount, expires, made_at, ref reference } = *self;
+        let Self { name: (payer, id), from, to, amount, expires, made_at, deadline, ref reference } =
+            *self;
         let pair = |low: u32, high: u32| u64::from(high) << 32 | u64::from(low);
         let (text, id) = (reference.as_bytes(), u128::from_le_bytes(id.0));
-        let (name, accounts) = (pair(payer, text.len() as u32), pair(from, to));
-        leaf(
+        let shape = text.len() as u32 | ((deadline.0 >> 32) as u32) << 8;
+        let (name, accounts) = (pair(payer, shape), pair(from, to));
+        let mut leaf: Self::Leaf = leaf(
             [id as u64, (id >> 64) as u64, name, accounts, amount as u64, expires.0, made_at.0],
             reference.padded(),
-        )
+        );
+        leaf[120..124].copy_from_slice(&(deadline.0 as u32).to_le_bytes());
+        leaf
     }
 }
 

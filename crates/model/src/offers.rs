@@ -23,6 +23,7 @@ pub(crate) struct Offer {
     pub(crate) transfer: Transfer,
     expires: u64,
     made_at: Height,
+    deadline: Option<u64>,
 }
 
 impl Model {
@@ -32,10 +33,12 @@ impl Model {
         id: Option<PaymentId>,
         transfer: &Transfer,
         lifetime_ms: u32,
+        deadline: Option<u64>,
     ) -> Verdict {
         let id = id.ok_or(InvalidOffer)?;
         let own = Vec::from_iter(self.offers.iter().filter(|it| it.payer == payer).map(|it| it.id));
         refuse_if([(lifetime_ms == 0 || lifetime_ms > 3_600_000, InvalidLifetime)])?;
+        refuse_if([(self.has_come(deadline), OfferExpired)])?;
         self.may_reserve(payer, transfer)?;
         // No ledger here is so crowded that the limit falls.
         let limit = self.offer_limits.get(&payer).copied().unwrap_or(1_048_576);
@@ -53,11 +56,16 @@ impl Model {
             transfer: transfer.clone(),
             expires: self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000),
             made_at: self.header.height.next(),
+            deadline: deadline.map(|it| it.min((1 << 56) - 1)),
         };
         self.edit(transfer.from).held.0 += transfer.amount.0;
         self.event = Some(self.event_of(&offer, EventKind::Offered { id, lifetime_ms }));
         self.offers.push(offer);
         Ok(())
+    }
+
+    fn has_come(&self, deadline: Option<u64>) -> bool {
+        deadline.is_some_and(|it| it <= self.header.time.0)
     }
 
     /// The position of the open offer that `answer` names, if it was made to `sender`.
@@ -68,12 +76,14 @@ impl Model {
 
     pub(crate) fn answer(&mut self, sender: MemberId, answer: &Operation) -> Verdict {
         let nth = self.answered_offer(sender, answer).expect("any other answer is a repeat");
-        let Offer { transfer, expires, .. } = self.offers[nth].clone();
+        let Offer { transfer, expires, deadline, .. } = self.offers[nth].clone();
         let is_suspended = self.limits(self.offers[nth].payer).is_some_and(|it| it.suspended);
         let can_pay = matches!(self.edit(transfer.from).status, Open | CreditsBlocked)
             && (!is_suspended || self.header.rules == RulesVersion::V2);
         let (end, verdict) = match *answer {
-            _ if expires <= self.globals.elapsed.0 => (OfferEnd::Expired, Err(OfferExpired)),
+            _ if expires <= self.globals.elapsed.0 || self.has_come(deadline) => {
+                (OfferEnd::Expired, Err(OfferExpired))
+            }
             Operation::Reject { reason, .. } => (OfferEnd::Rejected(reason), Ok(())),
             _ if can_pay && self.is_payable(&transfer) => (OfferEnd::Accepted, Ok(())),
             _ => (OfferEnd::Cancelled, Err(OfferCancelled)),
@@ -129,8 +139,13 @@ impl Model {
         let slot = |id| self.accounts.iter().take_while(|one| one.id != id).count() as u64;
         self.offers.iter().map(move |offer @ Offer { transfer, id, .. }| {
             let text = Reference::new(transfer.reference.as_deref()).as_bytes().to_vec();
+            let deadline = offer.deadline.unwrap_or(0);
             let [low, high] = [0, 1].map(|half| u64::from_le_bytes(id.0.as_chunks().0[half]));
-            let name = self.member_slot(offer.payer) + ((text.len() as u64) << 32);
+            let name = self.member_slot(offer.payer)
+                + ((text.len() as u64) << 32)
+                + (deadline >> 32 << 40);
+            let text =
+                [&[&text[..], &[0; 64]].concat()[..64], &deadline.to_le_bytes()[..4]].concat();
             let accounts = slot(transfer.from) + (slot(transfer.to) << 32);
             ([low, high, name, accounts, transfer.amount.0, offer.expires, offer.made_at.0], text)
         })

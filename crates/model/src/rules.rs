@@ -57,11 +57,15 @@ impl Model {
             Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(admin) if sender.0 != 0 => self.manage_own_keys(sender, admin),
             Operation::Admin(admin) => self.administer(admin),
-            Operation::Identified(_) | Operation::InCurrency(_) | Operation::Detailed(_) => {
+            Operation::Identified(_)
+            | Operation::InCurrency(_)
+            | Operation::Detailed(_)
+            | Operation::Until(_) => {
                 unreachable!("a wrapper inside itself does not decode")
             }
             Operation::Offer { transfer, lifetime_ms } => {
-                self.offer(sender, operation.payment_id(), transfer, *lifetime_ms)
+                let deadline = operation.deadline().map(|it| it.0);
+                self.offer(sender, operation.payment_id(), transfer, *lifetime_ms, deadline)
             }
             Operation::Accept { .. } | Operation::Reject { .. } => self.answer(sender, operation),
         }
@@ -348,6 +352,21 @@ impl Model {
 
     fn retire(&mut self, member: MemberId, first: u64, last: u64) -> Verdict {
         self.member(member)?;
+        let late = (1 << 53) - 2;
+        let is_gone = self.is_retired(kestrel_types::ClientId { member, number: late });
+        if !self.has_rules_5() || member.0 == 0 || is_gone || first > last {
+            return self.retire_span(member, first, last);
+        }
+        let mut trial = self.clone();
+        _ = trial.retire_span(member, late, late);
+        let leaves_none = trial.retire_span(member, first, last) == Err(InvalidClients);
+        refuse_if([(leaves_none || (first, last) == (late, late), InvalidClients)])?;
+        let below = (first < late).then(|| self.retire_span(member, first, last.min(late - 1)));
+        let above = (late < last).then(|| self.retire_span(member, first.max(late + 1), last));
+        refuse_if([(![below, above].contains(&Some(Ok(()))), AlreadyRetired)])
+    }
+
+    fn retire_span(&mut self, member: MemberId, first: u64, last: u64) -> Verdict {
         let mut touching = self.retirements.clone();
         touching.retain(|one| one.0 == member);
         touching.retain(|one| one.1 <= last.saturating_add(1) && first <= one.2.saturating_add(1));

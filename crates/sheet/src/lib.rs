@@ -71,6 +71,8 @@ pub struct Columns {
 /// A row that is not empty.
 pub struct Row<'a> {
     record: &'a ByteRecord,
+    /// The record as the file has it.
+    written: &'a [u8],
     names: &'a [Option<&'static str>],
     /// How many cells the table's first row has.
     first_width: usize,
@@ -94,7 +96,9 @@ pub fn read<E: From<SheetError>>(
         .read_to_end(&mut head)
         .map_err(|error| SheetError::Unreadable(error.into()))?;
     let (delimiter, title_rows) = columns.find_header(&head).unwrap_or((b',', 0));
-    let mut reader = reader(delimiter, Cursor::new(head).chain(input).chain(END));
+    let input =
+        Tape { input: Cursor::new(head).chain(input).chain(END), kept: Vec::new(), start: 0 };
+    let mut reader = reader(delimiter, input);
     let mut record = ByteRecord::new();
     let mut has_title = false;
     for _ in 0..title_rows {
@@ -141,7 +145,9 @@ pub fn read<E: From<SheetError>>(
         }
         if !is_empty {
             let first_width = *first_width.get_or_insert(record.len());
-            visit(Row { record: &record, names: &names, first_width, has_title, line })?;
+            let written =
+                reader.get_mut().read_from(record.position().map_or(0, csv::Position::byte));
+            visit(Row { record: &record, written, names: &names, first_width, has_title, line })?;
         }
     }
     Ok(())
@@ -180,6 +186,25 @@ impl Row<'_> {
     /// The text in a column, unless the column is absent, or its cell is blank or not UTF-8.
     pub fn text(&self, column: &str) -> Option<&str> {
         str::from_utf8(self.cell(column)).ok().filter(|text| !text.is_empty())
+    }
+
+    /// Whether the cell in this column stands in quotation marks, so that no delimiter in it has moved the others.
+    pub fn is_quoted(&self, column: &str) -> bool {
+        let blank_lines = self.written.iter().take_while(|it| **it == b'\n').count();
+        let mut rest = &self.written[blank_lines..];
+        for (cell, name) in self.record.iter().zip(self.names) {
+            let is_quoted = rest.starts_with(b"\"");
+            let parts = Vec::from_iter(cell.split(|it| *it == b'"'));
+            let quoted = [b"\"", &parts.join(&b"\"\""[..])[..], b"\""].concat();
+            let Some(after) = rest.strip_prefix(if is_quoted { &quoted[..] } else { cell }) else {
+                return false;
+            };
+            if *name == Some(column) {
+                return is_quoted;
+            }
+            rest = after.get(1..).unwrap_or_default();
+        }
+        false
     }
 
     /// Whether the row's last cell is in this column.
@@ -324,6 +349,35 @@ fn quote(cell: &[u8]) -> String {
     match cell.len() > QUOTED_BYTES_MAX {
         true => "…".into(),
         false => String::from_utf8_lossy(cell).escape_debug().to_string(),
+    }
+}
+
+/// Keeps what has been read, since `csv` does not say which cells were quoted.
+struct Tape<R> {
+    input: R,
+    kept: Vec<u8>,
+    /// The position in the input at which `kept` begins.
+    start: u64,
+}
+
+impl<R> Tape<R> {
+    /// All that has been read from this position on. What precedes it may be dropped.
+    fn read_from(&mut self, position: u64) -> &[u8] {
+        let passed = (position - self.start) as usize;
+        if passed < self.kept.len() / 2 {
+            return &self.kept[passed..];
+        }
+        self.kept.drain(..passed);
+        self.start = position;
+        &self.kept
+    }
+}
+
+impl<R: Read> Read for Tape<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.input.read(buffer)?;
+        self.kept.extend_from_slice(&buffer[..read]);
+        Ok(read)
     }
 }
 

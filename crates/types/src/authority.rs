@@ -182,6 +182,7 @@ impl Need {
             Operation::Identified(it) => return Self::of(&it.operation, sender),
             Operation::InCurrency(it) => return Self::of(&it.operation, sender),
             Operation::Detailed(it) => return Self::of(&it.operation, sender),
+            Operation::Until(it) => return Self::of(&it.operation, sender),
             Operation::Transfer(_)
             | Operation::Linked(_)
             | Operation::Hold(_)

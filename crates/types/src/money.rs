@@ -99,7 +99,7 @@ impl Operation {
 
     /// Whether it may state its currency.
     pub fn takes_currency(&self) -> bool {
-        matches!(self, Self::Transfer(_) | Self::Offer { .. } | Self::Return(_))
+        matches!(self, Self::Transfer(_) | Self::Offer { .. } | Self::Until(_) | Self::Return(_))
     }
 
     /// The currency that it states, if any.

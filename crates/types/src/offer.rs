@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Currency, MemberId, Operation, Outcome, PaymentId, Reference, Refusal,
-    Timestamp, Transfer,
+    Timestamp, Transfer, payment_id::decode_until,
 };
 
 /// The longest that an offer may last: an hour.
@@ -94,7 +94,35 @@ impl OfferEnd {
     }
 }
 
+/// An offer that settles only in a block that is dated before its deadline.
+///
+/// A lifetime counts from the offer's block, and only while the ledger runs. So it bounds neither a delay on the way to
+/// the ledger nor an outage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Until {
+    /// By the ledger's date.
+    pub deadline: Timestamp,
+    /// An [`Operation::Offer`]. Any other is malformed.
+    #[serde(deserialize_with = "decode_until")]
+    pub operation: Operation,
+}
+
 impl Operation {
+    /// This offer with a deadline, if there is one. Give it its currency, its details and its id afterwards.
+    #[must_use]
+    pub fn until(self, deadline: impl Into<Option<Timestamp>>) -> Self {
+        match deadline.into() {
+            Some(deadline) => Self::Until(Box::new(Until { deadline, operation: self })),
+            None => self,
+        }
+    }
+
+    /// Its deadline, if it is an offer that has one.
+    #[inline]
+    pub fn deadline(&self) -> Option<Timestamp> {
+        if let Self::Until(it) = self.within_currency() { Some(it.deadline) } else { None }
+    }
+
     /// Offers `transfer` under a payment id. The payee has `lifetime_ms` to accept it.
     pub fn offer(id: PaymentId, transfer: Transfer, lifetime_ms: u32) -> Self {
         Self::Offer { transfer, lifetime_ms }.with_id(id)
@@ -138,6 +166,26 @@ pub struct OpenOffer {
 mod tests {
     use super::*;
     use crate::{AccountId, Amount, Request, Seq, codec};
+
+    #[test]
+    fn only_a_bare_offer_decodes_under_a_deadline_and_only_rules_5_have_that() {
+        let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(3));
+        let offer = Operation::Offer { transfer: transfer.clone(), lifetime_ms: 9 };
+        let (deadline, details) = (Timestamp(7), crate::Details::new(&b"a"[..]).unwrap());
+        let whole = offer.clone().until(deadline).in_currency(Currency::EUR).with_details(details);
+        let whole = whole.with_id(PaymentId([1; 16]));
+        assert_eq!((whole.inner(), whole.deadline()), (&offer, Some(deadline)));
+        assert_eq!(whole.since(), crate::RulesVersion::V5);
+        assert_eq!(codec::decode(&codec::encode(&whole)), Ok(whole.clone()));
+
+        let once = codec::encode(&offer.clone().until(deadline));
+        let wrapper = once.strip_suffix(&codec::encode(&offer)[..]).unwrap();
+        let others = [Operation::Transfer(transfer), offer.in_currency(Currency::EUR), whole];
+        let others = others.map(|it| codec::encode(&it.until(deadline)));
+        for bytes in others.into_iter().chain([[&wrapper.repeat(1 << 20)[..], &once].concat()]) {
+            assert_eq!(codec::decode::<Operation>(&bytes), Err(codec::Malformed));
+        }
+    }
 
     #[test]
     fn an_offer_and_its_acceptance_take_about_ninety_bytes_of_a_block() {

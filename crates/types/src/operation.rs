@@ -6,7 +6,7 @@ use crate::{
     AccountId, Amount, Annex, Bic, BusinessDate, ClientId, Credential, Currency, Detailed, Details,
     Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, Notice,
     PaymentId, Policy, PresenceChange, Reason, ReplicaId, Return, Roster, RulesVersion, Seq,
-    Settlement, SettlementModel, TimelineId, Timestamp,
+    Settlement, SettlementModel, TimelineId, Timestamp, Until,
 };
 
 /// The most requests in one batch.
@@ -107,6 +107,8 @@ pub enum Operation {
     Detailed(Box<Detailed>),
     /// Tells the other party to a payment something about it. It needs a payment id of its own.
     Notify(Box<Notice>),
+    /// An offer, with a date from which it cannot settle. It stands inside every other wrapper.
+    Until(Box<Until>),
 }
 
 /// A reservation of money.
@@ -346,7 +348,9 @@ impl Operation {
                 RulesVersion::V2
             }
             Self::Return(_) => RulesVersion::V2,
-            Self::Detailed(_) | Self::Notify(_) => RulesVersion::V4,
+            Self::Notify(_) => RulesVersion::V4,
+            Self::Until(_) => RulesVersion::V5,
+            Self::Detailed(it) => it.operation.since().max(RulesVersion::V4),
             Self::Identified(it) if matches!(&it.operation, Self::Admin(admin) if admin.can_recur()) => {
                 RulesVersion::V5
             }
@@ -388,6 +392,7 @@ impl Operation {
             Self::Hold(_)
             | Self::InCurrency(_)
             | Self::Detailed(_)
+            | Self::Until(_)
             | Self::Notify(_)
             | Self::Release(_)
             | Self::Admin(_)

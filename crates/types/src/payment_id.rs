@@ -43,6 +43,11 @@ impl PaymentId {
         Self::with_version(8, hash.as_chunks().0[0])
     }
 
+    /// Whether it has the form that [`from_name`](Self::from_name) gives.
+    pub fn is_from_name(self) -> bool {
+        self.0[6] >> 4 == 8
+    }
+
     /// A UUID of version 4, which is a valid UETR.
     pub fn from_random(bytes: [u8; 16]) -> Self {
         Self::with_version(4, bytes)
@@ -195,9 +200,17 @@ impl Operation {
         self.identified().map_or(self, |identified| &identified.operation)
     }
 
-    /// What the operation does, without its payment id, its details and the currency that it states.
+    /// What the operation does, without its payment id, its details, the currency that it states and its deadline.
     #[inline]
     pub fn inner(&self) -> &Self {
+        match self.within_currency() {
+            Self::Until(it) => &it.operation,
+            other => other,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn within_currency(&self) -> &Self {
         match self.without_id_and_details() {
             Self::InCurrency(stated) => &stated.operation,
             other => other,
@@ -232,6 +245,7 @@ impl Operation {
             | Self::Notify(_)
             | Self::InCurrency(_)
             | Self::Detailed(_)
+            | Self::Until(_)
             | Self::Admin(_) => Dedup::Number,
             Self::Accept { .. } | Self::Reject { .. } => Dedup::None,
             Self::Identified(_) => Dedup::Id,
@@ -264,6 +278,8 @@ pub(crate) const IDENTIFIED_VARIANT: u32 = 6;
 pub(crate) const IN_CURRENCY_VARIANT: u32 = 12;
 /// That of [`Operation::Detailed`].
 pub(crate) const DETAILED_VARIANT: u32 = 13;
+/// That of [`Operation::Until`].
+const UNTIL_VARIANT: u32 = 15;
 
 fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
     decode_wrapped(from, &[IDENTIFIED_VARIANT], Operation::may_have_id)
@@ -278,6 +294,11 @@ pub(crate) fn decode_in_currency<'de, D: Deserializer<'de>>(
 
 pub(crate) fn decode_detailed<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
     decode_wrapped(from, &[IDENTIFIED_VARIANT, DETAILED_VARIANT], Operation::takes_details)
+}
+
+pub(crate) fn decode_until<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
+    let barred = &[IDENTIFIED_VARIANT, DETAILED_VARIANT, IN_CURRENCY_VARIANT, UNTIL_VARIANT];
+    decode_wrapped(from, barred, |it| matches!(it, Operation::Offer { .. }))
 }
 
 /// Looks at the variant before it decodes the rest, or deeply nested wrappers would overflow the stack.

@@ -351,6 +351,7 @@ impl Fact {
                 | Operation::Linked(_)
                 | Operation::InCurrency(_)
                 | Operation::Detailed(_)
+                | Operation::Until(_)
                 | Operation::Identified(_) => return None,
             },
         })

@@ -1,6 +1,6 @@
 # An instant payment can settle after its time is up
 
-**Status:** partly fixed.
+**Status:** fixed, from rules 5 on.
 
 ## How it showed
 
@@ -18,10 +18,9 @@ Independent tests of the connector and against outside specifications found two 
 
 The time that is left is now worked out again just before the offer is sent, after its claims and after any wait for a replica. An offer that is late by then is refused with AB05.
 
-## What is left
-
-A request that is already on its way keeps its lifetime, so a replica that pauses or fails just then makes it last longer. That needs a deadline in the ledger. The time-out should also be a setting that counts from `AccptncDtTm`.
+That left a request which was already on its way, and an offer that was open during a blackout, which no lifetime counts. So from rules 5 on the offer names a [deadline](../../decisions/deadlines-of-offers.md). A message whose service level is SEPA has 7 s.
 
 ## Test
 
-[`instant_payment_is_offered_after_its_time_is_up`](../../../check/cases/instant_payment_is_offered_after_its_time_is_up.py) holds. [`instant_payment_that_a_paused_replica_holds_is_offered_late`](../../../check/cases/instant_payment_that_a_paused_replica_holds_is_offered_late.py) and [`sepa_instant_payment_settles_after_its_time_out`](../../../check/cases/sepa_instant_payment_settles_after_its_time_out.py) are expected to fail.
+[`instant_payment_is_offered_after_its_time_is_up`](../../../check/cases/instant_payment_is_offered_after_its_time_is_up.py) and [`sepa_instant_payment_settles_after_its_time_out`](../../../check/cases/sepa_instant_payment_settles_after_its_time_out.py) hold. So do [`instant_payment_that_a_paused_replica_holds_is_offered_late`](../../../check/cases/instant_payment_that_a_paused_replica_holds_is_offered_late.py) and [`instant_payment_is_accepted_after_a_blackout`](../../../check/cases/instant_payment_is_accepted_after_a_blackout.py), which fail under rules 4.
+[`instant_payment_is_refused_for_a_slow_clock`](../../../check/cases/instant_payment_is_refused_for_a_slow_clock.py) guards the other side.

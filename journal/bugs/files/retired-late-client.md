@@ -1,6 +1,6 @@
 # Retiring a wide span of clients barred every late file
 
-**Status:** partly fixed. The number can still be retired by name, or over the API.
+**Status:** fixed. From rules 5 on the ledger [keeps the number](sound-files-that-are-refused.md) too.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two kinds of sound file are refused
 
-**Status:** open.
+**Status:** fixed. A client that was retired before rules 5 stays so.
 
 ## How it showed
 
@@ -13,8 +13,9 @@ The guard against a split text does not ask whether that text was quoted. Late r
 
 ## Fix
 
-None yet. The guard should pass a quoted cell, and the ledger should refuse to retire that number.
+The reader keeps each row as it is written, and the guard passes a quoted text. From rules 5 on a retirement passes over that number.
+Refusing such a span was built first. It broke a test that retires up to 2^64 - 1, and a program that repeats a retirement until it is refused would have taken that for its end.
 
 ## Test
 
-[`quoted_text_between_amount_and_payee_refuses_a_file`](../../../check/cases/quoted_text_between_amount_and_payee_refuses_a_file.py) and [`one_retired_client_bars_every_late_file`](../../../check/cases/one_retired_client_bars_every_late_file.py) are expected to fail.
+[`quoted_text_between_amount_and_payee_refuses_a_file`](../../../check/cases/quoted_text_between_amount_and_payee_refuses_a_file.py) and [`one_retired_client_bars_every_late_file`](../../../check/cases/one_retired_client_bars_every_late_file.py).

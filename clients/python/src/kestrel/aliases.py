@@ -1,8 +1,7 @@
 """The other ids under which a connector or a file sends an instruction.
 
-Those ways claim this client's id before they pay, but releases before 0.5.0 did not. So a call
-looks its aliases up, which leaves nothing in the ledger. It claims them where that would be slow,
-or where the other way cannot claim this client's id. Rust's `Subject` makes the same claims.
+A call claims those ids before it pays. That finds what the other ways have sent, and stops any
+release of theirs that comes later. Rust's `Subject` makes the same claims.
 """
 
 import re
@@ -34,8 +33,8 @@ if TYPE_CHECKING:
 Payments = Sequence[tuple[str | uuid.UUID, Operation]]
 Results = list[Decision | errors.KestrelError]
 
-# A call with more aliases claims them, which takes one trip for each batch.
-LOOKED_UP_MAX = 32
+# A call with more aliases does not read each of its own ids first.
+SHORT_CALL_MAX = 32
 CLAIMS_PER_BATCH = 1024
 PAYMENT = "transaction\0"
 UUID = re.compile(r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
@@ -77,7 +76,7 @@ def barred(
         for alias in _aliases(id, prefix)
     ]
     # A notice moves no money, so a long batch of them is not worth four claims for each UUID.
-    if len(listed) > LOOKED_UP_MAX:
+    if len(listed) > SHORT_CALL_MAX:
         listed = [it for it in listed if _name(it.own) or not it.prefix.startswith("notice")]
     if not listed:
         return {}
@@ -106,23 +105,24 @@ def _look_up(
     client: "Client", listed: list[_Alias], since: int | None
 ) -> tuple[dict[int, errors.KestrelError], list[_Alias]]:
     """The conflicts that lookups show, and the aliases that must still be claimed."""
+    if len(listed) <= SHORT_CALL_MAX:
+        # The ledger answers a used id by its first use. If that is another way's claim, these
+        # would bar that way too.
+        used = {it for it in {it.own for it in listed} if _is_retained(client, it)}
+        return {}, [it for it in listed if it.own not in used]
     found, unclaimed = dict[int, errors.KestrelError](), list[_Alias]()
-    is_few = len(listed) <= LOOKED_UP_MAX
     for nth, it in enumerate(listed):
         try:
             recorded = client._recorded(it.id, "session" if nth else "linearizable", since)
         except errors.TooOld:
             # Only the ledger's table of ids can tell.
-            recorded, needs_claim = None, True
-        else:
-            # The text of a return or a notice is unique only within its payment.
-            needs_claim = not is_few or bool(_name(it.own) and it.prefix != PAYMENT)
+            recorded = None
         # Claims count towards the member's rate, so only a repeat looks up all of a long batch.
-        if recorded is None and not is_few and nth == 0:
+        if recorded is None and nth == 0:
             return found, listed
-        if recorded is None and needs_claim:
+        if recorded is None:
             unclaimed.append(it)
-        elif recorded and recorded.operation != it.claim:
+        elif recorded.operation != it.claim:
             found[it.at] = taken(it.own)
     return found, unclaimed
 

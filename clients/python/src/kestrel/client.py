@@ -822,4 +822,10 @@ class Feed:
                 self._client._observe(items[-1].height)
         if found.events:
             self._client._observe(found.events[-1].place.height)
+        # A library makes these claims unasked, so its program knows nothing of them.
+        found.entries[:] = (
+            it
+            for it in found.entries
+            if not (it.sent and it.sent.client == 0 and aliases.is_claim(it.sent))
+        )
         return found

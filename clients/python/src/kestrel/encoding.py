@@ -92,7 +92,8 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
             leaf += b"\3" + u64(id) + transfer_bytes(transfer)
         case Release(id):
             leaf += b"\4" + u64(id)
-        case Offer(transfer, lifetime_ms):
+        case Offer(transfer, lifetime_ms, deadline_us):
+            leaf += b"" if deadline_us is None else bytes([112]) + u64(deadline_us)
             leaf += bytes([56]) + u64(lifetime_ms) + transfer_bytes(transfer)
         case Accept(payer, payment_id):
             leaf += bytes([57]) + u64(payer) + _uuid(payment_id)

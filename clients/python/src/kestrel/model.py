@@ -82,10 +82,14 @@ class Withdraw:
 
 @dataclass(frozen=True)
 class Offer:
-    """Reserves money until the payee accepts or rejects it. It is sent under a payment id."""
+    """Reserves money until the payee accepts or rejects it. It is sent under a payment id.
+
+    With `deadline_us` it settles only before that date of the ledger's, which needs rules 5.
+    """
 
     transfer: Transfer
     lifetime_ms: int
+    deadline_us: int | None = None
 
 
 @dataclass(frozen=True)
@@ -466,7 +470,9 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
             request.confirm.transfer.CopyFrom(_wire_part(transfer))
         case Release(id):
             request.release.id = whole(id)
-        case Offer(transfer, lifetime_ms):
+        case Offer(transfer, lifetime_ms, deadline_us):
+            if deadline_us is not None:
+                request.offer.deadline_us = whole(deadline_us)
             request.offer.lifetime_ms = whole(lifetime_ms)
             request.offer.transfer.CopyFrom(_wire_transfer(transfer))
             _put_details(request, transfer)
@@ -528,7 +534,8 @@ def _unstated(request: operation_pb2.Request) -> Operation:
             return Release(request.release.id)
         case "offer":
             transfer = read_transfer(request.offer.transfer, request.details)
-            return Offer(transfer, request.offer.lifetime_ms)
+            deadline = request.offer.deadline_us if request.offer.HasField("deadline_us") else None
+            return Offer(transfer, request.offer.lifetime_ms, deadline)
         case "accept":
             return Accept(request.accept.payer, request.accept.payment_id)
         case "reject":

@@ -208,6 +208,7 @@ pub(super) fn describe_operation(operation: &Operation) -> String {
             format!("{} with id {}", describe_operation(&it.operation), it.id)
         }
         Operation::Detailed(it) => describe_operation(&it.operation),
+        Operation::Until(it) => describe_operation(&it.operation),
         Operation::InCurrency(it) => {
             format!("{} in {}", describe_operation(&it.operation), it.currency)
         }

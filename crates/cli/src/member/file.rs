@@ -93,6 +93,9 @@ struct Vouched {
     /// paid may be paid again.
     #[arg(long)]
     late: bool,
+    /// Pay rows with no ids although a file of another name has had the very same rows in the last 20 hours.
+    #[arg(long)]
+    again: bool,
     /// Pay a file that is older than the recovery which began this timeline. A row that was refused before it may
     /// settle now, so give this only if you have replaced none.
     #[arg(long, value_name = "TIMELINE")]
@@ -259,6 +262,7 @@ async fn send(
     .context(UNSENT)?;
     drop(bytes);
     (file.is_late, file.after_recovery) = (vouched.late, vouched.after_recovery);
+    file.is_again = vouched.again;
     let report = report.map(|to| Report::begin(to, &path)).transpose().context(UNSENT)?;
     let session = opened.map_or_else(|| connection.open(FIRST_MEMBER, json), Ok)?;
     let style =

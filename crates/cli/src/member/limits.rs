@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kestrel_client::{Decision, Member};
-use kestrel_files::LATE_CLIENT;
 use kestrel_types::{
-    Admin, LimitsChange, MemberId, MemberLimits, Operation, Outcome, Refusal, Timestamp,
+    Admin, LATE_CLIENT, LimitsChange, MemberId, MemberLimits, NAMES_CLIENT, Operation, Outcome,
+    Refusal, Timestamp,
 };
 
 use super::{
@@ -74,13 +74,10 @@ pub(super) async fn run(
                 "the operator's commands need its client numbers from 2^52 to 2^53 - 1, so nothing \
                  was sent: retire the spans below and above those, or the one number of an order"
             );
-            // Without this client, the member could never again send a file with --late.
-            if member != MemberId::OPERATOR
-                && first < LATE_CLIENT
-                && LATE_CLIENT <= last
-                && !keep.contains(&LATE_CLIENT)
-            {
-                keep.push(LATE_CLIENT);
+            // These remember the member's files.
+            for number in [LATE_CLIENT, NAMES_CLIENT] {
+                let is_within = member != MemberId::OPERATOR && first < number && number <= last;
+                keep.extend((is_within && !keep.contains(&number)).then_some(number));
             }
             let retire = |(first, last)| Admin::RetireClients { member, first, last };
             let commands = spans(first, last, keep).into_iter().map(retire).collect();

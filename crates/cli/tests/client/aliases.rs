@@ -113,6 +113,30 @@ async fn the_second_way_is_a_conflict_and_the_first_keeps_its_outcome() {
 }
 
 #[tokio::test]
+async fn a_return_or_a_recall_bars_the_ids_of_a_connector_that_claims_nothing_and_adds_no_entry_to_the_feed()
+ {
+    let (_cluster, [bank, payee]) = launch().await;
+    let (of, id) = (uuid(), uuid());
+    _ = bank.pay(of, pay(100)).await.unwrap();
+    let mut feed = payee.feed_from_now().await.unwrap();
+    let returned =
+        payee.return_payment(id, received(of).returning(Amount(1), reason())).await.unwrap();
+    _ = bank.notify(id, recall(of), None).await.unwrap();
+    for (client, subject) in
+        [(&payee, Subject::Return(of)), (&bank, Subject::Notice(NoticeKind::Recall, of))]
+    {
+        for alias in subject.ids(&id.to_string()).into_iter().skip(1) {
+            assert_eq!(client.pay(alias, forms(subject).0).await, Err(Error::Conflict));
+        }
+    }
+    let mut entries = Vec::new();
+    while entries.is_empty() {
+        entries = feed.next().await.unwrap();
+    }
+    assert_eq!(entries[0].place, returned.place);
+}
+
+#[tokio::test]
 async fn a_name_that_something_else_has_bars_no_return_or_recall() {
     let (_cluster, [bank, payee]) = launch().await;
     let (shared, originals) = (uuid().to_string(), [uuid(), uuid()]);

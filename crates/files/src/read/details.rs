@@ -88,6 +88,24 @@ impl<'a> Shared<'a> {
             .is_some_and(|at| matches!(&within[at].1, Content::Text(it) if it == "INST"))
     }
 
+    /// Whether any of its service levels is SEPA.
+    pub(super) fn is_sepa(&self) -> bool {
+        fn named<'a, 'b>(
+            within: &'a Members<'b>,
+            name: &'a str,
+        ) -> impl Iterator<Item = &'a Content<'b>> {
+            within.iter().filter(move |(it, _)| it == name).map(|(_, content)| content)
+        }
+        fn members<'a, 'b>(content: &'a Content<'b>) -> Option<&'a Members<'b>> {
+            if let Content::Within(it) = content { Some(it) } else { None }
+        }
+        let kinds = named(&self.0, "PmtTpInf").filter_map(members);
+        let levels = kinds.flat_map(|it| named(it, "SvcLvl")).filter_map(members);
+        levels
+            .flat_map(|it| named(it, "Cd"))
+            .any(|it| matches!(it, Content::Text(it) if it == "SEPA"))
+    }
+
     /// They are cut short far past what a payment holds, or a long header would be copied into each transaction.
     pub(super) fn into_details(self) -> Vec<u8> {
         let mut out = Vec::with_capacity(1024);

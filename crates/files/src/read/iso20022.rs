@@ -2,12 +2,7 @@
 
 use std::{borrow::Cow, cell::OnceCell};
 
-use jiff::{
-    SignedDuration, Timestamp,
-    civil::Date,
-    fmt::temporal::Pieces,
-    tz::{Offset, TimeZone},
-};
+use jiff::{SignedDuration, Timestamp, civil::Date, fmt::temporal::Pieces, tz::Offset};
 use kestrel_client::Subject;
 use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
 use roxmltree::Document;
@@ -64,6 +59,8 @@ const UNSUPPORTED: [(&str, Option<&str>, &str); 7] = [
 
 /// How long an instant payment may take, from when its payer's bank accepted it.
 pub(super) const INSTANT_LIFETIME_MS: u32 = 20_000;
+/// Likewise in SEPA Instant, by its rulebook of 2025.
+const SEPA_INSTANT_LIFETIME_MS: u32 = 7_000;
 
 /// "Reason not specified by the agent."
 pub(crate) const NO_REASON: &str = "MS03";
@@ -163,21 +160,13 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         due,
         created,
         is_late: false,
+        is_again: false,
         after_recovery: None,
         items,
         lacks_total: false,
-        instructed: header.text_at(&["CreDtTm"])?.and_then(|it| local_time(&it)).or(created),
         earliest: created.into_iter().chain(first_due).min(),
         ibans: directory.ibans(),
     })
-}
-
-/// A time that has no offset is in this machine's zone. As the earliest that it can mean, every new message would pass for
-/// older than a recovery for 14 hours.
-fn local_time(text: &str) -> Option<Timestamp> {
-    let local =
-        || TimeZone::try_system().ok()?.to_ambiguous_timestamp(text.parse().ok()?).earlier().ok();
-    text.parse().ok().or_else(local)
 }
 
 /// A business application header is often saved just before its message, with no element around the two. This adds one.
@@ -325,7 +314,12 @@ impl<'a> Reader<'a> {
             assignee: None,
         };
         let is_instant = details.is_instant() && !self.terms.is_lifetime_chosen;
-        let lifetime_ms = lifetime_ms.map(|it| if is_instant { INSTANT_LIFETIME_MS } else { it });
+        let instant_ms = if is_instant && details.is_sepa() {
+            SEPA_INSTANT_LIFETIME_MS
+        } else {
+            INSTANT_LIFETIME_MS
+        };
+        let lifetime_ms = lifetime_ms.map(|it| if is_instant { instant_ms } else { it });
         let deadline =
             transaction.all("AccptncDtTm").next().filter(|_| is_instant && lifetime_ms.is_some());
         Ok(Item {
@@ -334,7 +328,7 @@ impl<'a> Reader<'a> {
             names,
             action: Action::Pay { transfer, currency, lifetime_ms },
             details: details.into_details(),
-            deadline: deadline.and_then(instant_deadline),
+            deadline: deadline.and_then(|it| instant_deadline(it, instant_ms)),
             origin,
         })
     }
@@ -444,8 +438,8 @@ fn due_time(text: &str) -> std::result::Result<(Date, Timestamp), &'static str> 
 }
 
 /// A time of acceptance without an offset could be hours out, and sets none.
-fn instant_deadline(accepted: Element<'_>) -> Option<Timestamp> {
-    let lifetime = SignedDuration::from_millis(INSTANT_LIFETIME_MS.into());
+fn instant_deadline(accepted: Element<'_>, lifetime_ms: u32) -> Option<Timestamp> {
+    let lifetime = SignedDuration::from_millis(lifetime_ms.into());
     accepted.text().parse::<Timestamp>().ok()?.checked_add(lifetime).ok()
 }
 

@@ -208,10 +208,10 @@ impl Instruction {
             due: None,
             created,
             is_late: false,
+            is_again: false,
             after_recovery: None,
             lacks_total: false,
             items: vec![item],
-            instructed,
             earliest: created,
             ibans: directory.ibans(),
         })

@@ -50,22 +50,31 @@ pub(super) fn read(
         due: None,
         created: terms.created,
         is_late: false,
+        is_again: false,
         after_recovery: None,
         lacks_total: terms.total.is_none(),
         items,
-        instructed: terms.created,
         earliest: terms.created,
         ibans: directory.ibans(),
     })
 }
 
 /// A row whose text has split, and which omits a blank last cell, has the right length and amount. Its accounts have then
-/// moved to the right, so it is refused if a cell there could be one.
+/// moved to the right, so it is refused if a cell there could be one. A quoted text cannot have split.
 fn check_one_reading(row: &Row<'_>, directory: &Directory) -> Result<(), String> {
     let is_text =
         |it: &&str| ["reference", "name", "id", "details"].contains(it) && row.text(it).is_some();
     let mut columns = row.columns().skip_while(|it| *it != "amount");
-    let Some(text) = columns.find(is_text) else { return Ok(()) };
+    // Most tables have no account after a text, and need not be searched for quotation marks.
+    if !row
+        .columns()
+        .skip_while(|it| *it != "amount")
+        .skip_while(|it| !is_text(it))
+        .any(|it| ["from", "to"].contains(&it))
+    {
+        return Ok(());
+    }
+    let Some(text) = columns.find(|it| is_text(it) && !row.is_quoted(it)) else { return Ok(()) };
     let columns = Vec::from_iter(columns);
     let Some(at) = columns.iter().rposition(|it| ["from", "to"].contains(it)) else {
         return Ok(());
@@ -74,7 +83,7 @@ fn check_one_reading(row: &Row<'_>, directory: &Directory) -> Result<(), String>
     later.find(|it| directory.resolve(&party(it, None)).is_ok()).map_or(Ok(()), |cell| {
         let account = columns[at];
         Err(format!(
-            "`{cell}` would be its `{account}` if its `{text}` holds the delimiter: move the column `{account}` before `{text}`"
+            "`{cell}` would be its `{account}` if its `{text}` holds the delimiter: quote that, or move the column `{account}` before `{text}`"
         ))
     })
 }

@@ -1,7 +1,8 @@
 //! Decides whether a file may be sent.
 //!
 //! **A name stands for one list of rows, which may grow only at its end.** A [claim](super::claim) binds the two
-//! before any row is sent, and files are never compared with each other. See `journal/decisions/names-of-files.md`.
+//! before any row is sent. Files are compared with each other only to find a [copy](super::copies).
+//! See `journal/decisions/names-of-files.md`.
 
 use kestrel_client::{Error, Freshness};
 use kestrel_types::Place;
@@ -122,6 +123,9 @@ impl Run<'_> {
             && !self.try_claims(&claim::of_payers(&self.file.items, old, new)).await?
         {
             return Ok(Err(Doubt::WrongName));
+        }
+        if nth == 0 && kind == Kind::Cleared && !Box::pin(self.is_no_copy()).await? {
+            return Ok(Err(Doubt::EqualFile));
         }
         let claimed = self.try_claim(content.claim(&self.name(), nth, kind)).await?;
         Ok(claimed.ok_or(Doubt::ChangedFile))

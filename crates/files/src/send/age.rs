@@ -81,7 +81,7 @@ async fn wait_for_date(client: &Client, date: Timestamp) -> Result<bool, Error> 
     }
 }
 
-fn ledger_time(time: Timestamp) -> kestrel_types::Timestamp {
+pub(super) fn ledger_time(time: Timestamp) -> kestrel_types::Timestamp {
     kestrel_types::Timestamp(time.as_microsecond().try_into().unwrap_or(0))
 }
 

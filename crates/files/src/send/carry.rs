@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use kestrel_client::Error;
 use kestrel_types::{Details, Operation, RulesVersion};
 
-use super::{Run, SendError, Status, claim, enquire::Lookup};
+use super::{Run, SendError, Status, age, claim, enquire::Lookup};
 use crate::{FileError, Item};
 
 /// Why some payees lack the details that the file has for them.
@@ -44,15 +44,19 @@ impl Run<'_> {
         }
         let rules = match rules {
             Some(rules) => rules,
-            None => Box::pin(self.client.header(None)).await?.0.next_rules,
+            None => {
+                let (newest, _) = Box::pin(self.client.header(None)).await?;
+                self.common.clock.note(&newest);
+                newest.next_rules
+            }
         };
         // The sender's own clock gave the time of acceptance, and an idle ledger's newest block may be a minute old.
         let (takes_details, now) = (rules >= RulesVersion::V4, Timestamp::now());
-        self.rules_take_details = takes_details;
+        self.rules = Some(rules);
         let mut unfit = Vec::new();
         for (at, (item, operation)) in items.iter().zip(&mut self.operations).enumerate() {
             if let Some(deadline) = item.deadline {
-                *operation = item.offer_until(deadline, now);
+                *operation = item.offer_until(deadline, now, None);
                 let is_late = deadline <= now;
                 self.late.extend((is_late && self.common.ends_late_offers).then_some(at));
                 unfit.extend((is_late && !self.common.ends_late_offers).then(|| (at, format!(
@@ -63,10 +67,9 @@ impl Run<'_> {
             if item.details.is_empty() {
                 continue;
             } else if !takes_details {
-                // A message of 0.3.0's manual must go on being paid. CSV has details only if its sender chose to.
                 let why = "details need rules 4, which the operator has not activated. To pay without any, give \
                            --without-details";
-                unfit.extend((self.file.is_csv() || self.file.is_json()).then(|| (at, why.into())));
+                unfit.push((at, why.into()));
             } else if let Ok(details) = Details::new(item.details.clone()) {
                 *operation = operation.clone().with_details(details);
             } else {
@@ -85,6 +88,7 @@ impl Run<'_> {
 
     /// Works out again how long each instant payment has left, just before it is sent. The ledger counts that from the
     /// offer's block, and a client keeps what it is given until a replica takes it, so this first waits for one.
+    /// From rules 5 on the offer also names its deadline, which holds whatever delays it later.
     pub(super) async fn retime(&mut self) -> Result<(), Error> {
         if self.file.items.iter().all(|it| it.deadline.is_none()) {
             return Ok(());
@@ -92,11 +96,16 @@ impl Run<'_> {
             Lookup::new(self.client, self.common).catch_up().await?;
         }
         let now = Timestamp::now();
+        let lead = (self.rules >= Some(RulesVersion::V5)).then(|| self.common.clock.lead());
         self.late.clear();
         for (at, (item, operation)) in self.file.items.iter().zip(&mut self.operations).enumerate()
         {
             let Some(deadline) = item.deadline else { continue };
-            *operation = item.offer_until(deadline, now).with_details(operation.details().cloned());
+            let in_ledger =
+                lead.map(|it| age::ledger_time(deadline.saturating_add(it).unwrap_or(deadline)));
+            *operation = item
+                .offer_until(deadline, now, in_ledger)
+                .with_details(operation.details().cloned());
             self.late.extend((deadline <= now).then_some(at));
         }
         Ok(())
@@ -115,8 +124,13 @@ impl Run<'_> {
 }
 
 impl Item {
-    fn offer_until(&self, deadline: Timestamp, now: Timestamp) -> Operation {
+    fn offer_until(
+        &self,
+        deadline: Timestamp,
+        now: Timestamp,
+        in_ledger: Option<kestrel_types::Timestamp>,
+    ) -> Operation {
         let left_ms = deadline.duration_since(now).as_millis().clamp(1, u32::MAX.into());
-        self.payment(left_ms as u32).expect("only an offer has a deadline")
+        self.payment(left_ms as u32, in_ledger).expect("only an offer has a deadline")
     }
 }

@@ -7,7 +7,10 @@
 use std::{collections::HashSet, ops::Range};
 
 use kestrel_client::Error;
-use kestrel_types::{AccountId, Amount, Height, Operation, PaymentId, Place, Seq, Transfer};
+use kestrel_types::{
+    AccountId, Amount, FILE_HASH_BITS, Height, LATE_CLIENT, Operation, PaymentId, Place, Seq,
+    Transfer,
+};
 
 use super::Run;
 use crate::{Action, Item, PaymentFile, ids::IdSource};
@@ -16,8 +19,6 @@ use crate::{Action, Item, PaymentFile, ids::IdSource};
 const DIGEST_CHARS: usize = 16;
 const PAYER_CHARS: usize = 12;
 const LATE_OFFER: &str = "too late to offer";
-/// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
-pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
 /// What one version of a file holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -220,6 +221,32 @@ pub(super) fn of_late_run(name: &str) -> (u64, Seq, Operation) {
     let hash = PaymentId::from_name(&format!("late\0{name}")).0;
     let seq = u64::from_be_bytes(hash.as_chunks().0[0]) >> 16;
     (LATE_CLIENT, Seq(seq + 1), nothing("late file".into()))
+}
+
+/// The id of the claim that these rows, in any order, were first sent on this day of the ledger's under the name that
+/// it holds.
+pub(super) fn content_id(file: &PaymentFile, day: u64) -> PaymentId {
+    // A message's details hold its name, and its other texts are among those that are written.
+    let details = |it: &Item| {
+        String::from_utf8_lossy(if file.is_csv() { &it.details } else { &[] }).into_owned()
+    };
+    let row = |it: &Item| digest([&it.origin.written, &amount(it), &details(it)]);
+    let mut rows = Vec::from_iter(file.items.iter().map(row));
+    rows.sort_unstable();
+    PaymentId::from_name(&format!("content\0{}\0{day}", digest(rows)))
+}
+
+pub(super) fn of_content(id: PaymentId, name: &str) -> Operation {
+    claim(id, format!("content {}", digest([name])))
+}
+
+/// What stands for a file in a number of [`NAMES_CLIENT`](kestrel_types::NAMES_CLIENT), and the request that uses that
+/// number up. The first row's parties and amount tell it from another customer's file of the same name.
+pub(super) fn of_remembered_file(name: &str, first: &Item) -> (u64, Operation) {
+    let parties = digest(first.origin.written.split('\0').take(2));
+    let hash = PaymentId::from_name(&format!("name\0{name}\0{parties}\0{}", amount(first))).0;
+    let hash = u64::from_be_bytes(hash.as_chunks().0[0]) >> (u64::BITS - FILE_HASH_BITS);
+    (hash, nothing("remembered file".into()))
 }
 
 fn file_id(name: &str, version: usize) -> PaymentId {

@@ -109,7 +109,7 @@ impl Express {
         let is_retained = file.created.is_some_and(|it| it > facts.floor.retained_from);
         // This rules nothing out, but an id that is retained still gets its outcome.
         let since = if is_retained { facts.floor.since } else { ReadToken(0) };
-        let (operations, late, rules_take_details, recap) = Default::default();
+        let (operations, late, rules, recap) = Default::default();
         let (timeline, progress) = (facts.timeline, &|_, _| {});
         let mut run = Run {
             client,
@@ -117,7 +117,7 @@ impl Express {
             file,
             operations,
             late,
-            rules_take_details,
+            rules,
             timeline,
             since,
             start,
@@ -256,6 +256,7 @@ impl Express {
         let freshness = before.map_or(Freshness::Linearizable, |_| Freshness::Session);
         let height = client.member(client.identity().member, freshness).await?.height;
         let (timeline, (newest, _)) = (client.timeline(), client.header(Some(height)).await?);
+        self.common.clock.note(&newest);
         let before = before.filter(|it| it.timeline == timeline);
         let kept = match before {
             Some(before) => {

@@ -12,7 +12,7 @@ pub(super) async fn is_recorded(
     common: &Common,
     [misread, meant]: [&PaymentFile; 2],
 ) -> Result<bool, Error> {
-    let reference = |it: &Item| it.payment(u32::MAX).map(|it| it.transfers().to_vec());
+    let reference = |it: &Item| it.payment(u32::MAX, None).map(|it| it.transfers().to_vec());
     let has_misread = async |(old, new): (&Item, &Item)| {
         let found = match common.read(client.recorded(old.id, None, Freshness::Session)).await {
             // The message's date then decides whether it is sent.

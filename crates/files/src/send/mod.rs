@@ -6,6 +6,8 @@ mod age;
 mod bind;
 mod carry;
 mod claim;
+mod clock;
+mod copies;
 mod ends;
 mod enquire;
 mod express;
@@ -35,13 +37,13 @@ use self::{
     accounts::{OwnAccounts, check_paying_accounts},
     admit::Admission,
     bind::{Bar, Binding},
+    clock::LedgerClock,
     floor::Floors,
     recorded::place_of_payment,
     recovery::LastRecovery,
 };
 pub use self::{
     carry::Shortfall,
-    claim::LATE_CLIENT,
     express::Express,
     status::{Doubt, Status},
 };
@@ -87,6 +89,7 @@ struct Common {
     accounts: OwnAccounts,
     offers: Arc<KnownPayments>,
     barrier: Barrier,
+    clock: LedgerClock,
     floors: Floors,
     recovery: LastRecovery,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
@@ -95,13 +98,14 @@ struct Common {
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers, barrier, floors, recovery) = Default::default();
+        let (accounts, offers, barrier, clock, floors, recovery) = Default::default();
         Self {
             reads: Semaphore::new(READS_MAX),
             recaps: Semaphore::new(2 * READS_MAX),
             accounts,
             offers,
             barrier,
+            clock,
             floors,
             recovery,
             ends_late_offers,
@@ -124,8 +128,8 @@ struct Run<'a> {
     operations: Vec<Operation>,
     /// The rows whose time is up, in their order. Each has its id used up, unless it is recorded.
     late: Vec<usize>,
-    /// It is known only if some row has details or a deadline.
-    rules_take_details: bool,
+    /// They are known only if some row has details or a deadline.
+    rules: Option<RulesVersion>,
     /// Rows are sent only in the timeline of their claims, since a recovery may lose those.
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
@@ -170,14 +174,14 @@ async fn send_with(
         try_join(check_paying_accounts(client, common, &file.items), age::check(client, file))
             .await?;
     client.learn_date().await?;
-    let (operations, late, rules_take_details, recap) = Default::default();
+    let (operations, late, rules, recap) = Default::default();
     let mut run = Run {
         client,
         common,
         file,
         operations,
         late,
-        rules_take_details,
+        rules,
         timeline,
         since,
         start,
@@ -265,7 +269,8 @@ impl Run<'_> {
         let rows = Vec::from_iter((0..items.len()).filter(|at| bindings[*at].is_ok()));
         let operations = Vec::from_iter(rows.iter().map(|at| match self.is_late(*at) {
             true => {
-                let terms = late::details_of(&items[*at]).filter(|_| self.rules_take_details);
+                let terms =
+                    late::details_of(&items[*at]).filter(|_| self.rules >= Some(RulesVersion::V4));
                 claim::of_late_offer(items[*at].id).with_details(terms)
             }
             false => self.operations[*at].clone(),

@@ -69,7 +69,7 @@ async fn resolve(
     item @ &Item { id, ref action, .. }: &Item,
 ) -> Result<Operation, Error> {
     Ok(match *action {
-        Action::Pay { .. } => item.payment(u32::MAX).expect("it is a payment"),
+        Action::Pay { .. } => item.payment(u32::MAX, None).expect("it is a payment"),
         Action::Answer { payer, rejection, ref original } => {
             let payer = payer_of_offer(run, lookups, id, payer, original).await?;
             let rejection = match item.origin.has_own_reason {

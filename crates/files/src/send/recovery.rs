@@ -1,7 +1,8 @@
 //! A recovery may lose a refusal. Were the instruction then sent again, it could settle beside its replacement.
 //!
-//! A sender keeps no state, so it cannot name the timeline of an earlier attempt. But no attempt is older than its
-//! instruction. See `journal/decisions/instructions-from-before-a-recovery.md`.
+//! A sender keeps no state, so it cannot name the timeline of an earlier attempt. But no attempt is made before the
+//! ledger's date has reached the earliest time that its instruction's date can mean.
+//! See `journal/decisions/instructions-from-before-a-recovery.md`.
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -96,7 +97,7 @@ impl Run<'_> {
         };
         if file.items[0].action.money().is_none() {
             return self.unreconciled_acceptances(&recovery).await;
-        } else if file.instructed > Some(recovery.began) {
+        } else if file.created > Some(recovery.began) {
             return Ok(Vec::new());
         }
         Lookup::new(self.client, self.common).catch_up().await?;

@@ -36,6 +36,8 @@ pub enum Doubt {
     SharedName,
     /// The message was given a new name, although no other payer has used its id, or it has had another.
     WrongName,
+    /// Its rows have no ids, and a file of another name has just had the same.
+    EqualFile,
     /// A release that claimed no name may have sent the file, and the ledger does not show every row as its own.
     OldFile,
     /// Its id was used for a payment that differs.
@@ -58,6 +60,7 @@ impl Doubt {
             Self::ChangedFile => "Its file differs from one that was sent under this name.",
             Self::SharedName => "Its message id was used for a file with another payer.",
             Self::WrongName => "Its message needs no new name, or has had another.",
+            Self::EqualFile => "A file with the same rows was just sent under another name.",
             Self::OldFile => "An earlier release may have sent its file.",
             Self::UsedId => "Its id was used with another amount, reference, account or option.",
             Self::UsedTransactionId => {
@@ -88,6 +91,10 @@ impl Doubt {
             }
             Self::WrongName => {
                 "This run sent no row. Give the --message-id of its first run, or none."
+            }
+            Self::EqualFile => {
+                "This run sent no row. Send the file under the name that it first had, which shows what was paid. \
+                 If these rows are to be paid once more, or were all refused, give --again."
             }
             Self::OldFile => {
                 "This run sent no row. If the file was never sent, or neither it nor the directory has changed since, \

@@ -8,9 +8,9 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt, stream};
 use kestrel_client::{Decision, Error, Freshness, Obstacle};
-use kestrel_types::{BATCH_REQUESTS_MAX, Operation, Seq};
+use kestrel_types::{BATCH_REQUESTS_MAX, FILE_CLIENT, Operation, Seq};
 
-use super::{Run, unclaimed::FILE_CLIENT};
+use super::Run;
 
 /// The most operations that await their answers. Each has the client's deadline from when it joins them.
 const IN_FLIGHT_MAX: usize = 32_768;

@@ -1,7 +1,7 @@
 //! Searches the member's history for a payment that an earlier command may have made of one of the file's rows.
 //!
 //! Those commands did not claim every name, and a member may keep one on some machine whatever the ledger's rules. They
-//! sent each row under client 0 with no number, and this release uses [`FILE_CLIENT`]. So an *unclaimed* payment can be
+//! sent each row under client 0 with no number, and later releases use [others](kestrel_types::FILE_CLIENT). So an *unclaimed* payment can be
 //! told from those of the files that have their claims, which are never compared with each other.
 
 use std::{
@@ -25,8 +25,6 @@ use crate::{
     ids::{self, IdSource},
 };
 
-/// The client number of every file's rows and claims. They have no sequence numbers, so it only marks them.
-pub(super) const FILE_CLIENT: u64 = (1 << 53) - 3;
 /// The feed is read backwards in spans that grow from this one.
 const FIRST_SPAN_BLOCKS: u64 = 256;
 /// A span from before the file's dates is shortened once it has taken so many pages.
@@ -39,6 +37,8 @@ const FURTHER_PAGES_MIN: usize = 16;
 const PAGES_PER_RECORD: usize = 16;
 /// A search halves at most so many spans to find a lost block.
 const HALVINGS_MAX: usize = 64;
+/// It takes a whole deadline to show that a block is lost. Past so many, undated CSV is asked for its date.
+const LOST_BLOCKS_MAX: usize = 8;
 /// An id is made again with so many of the file's names for one account, and as many for one amount.
 const NAMES_MAX: usize = 32;
 
@@ -188,7 +188,7 @@ impl Run<'_> {
         let (mut end, mut span, mut trail) = (now.height, FIRST_SPAN_BLOCKS, Trail::default());
         // When the reading passed `needed_from`, and how many pages it had taken by then.
         let mut further: Option<(Instant, usize)> = None;
-        let mut has_gap = false;
+        let (mut has_gap, mut lost) = (false, 0);
         while end > floor
             && further.is_none_or(|(began, pages)| {
                 goes_further
@@ -197,7 +197,8 @@ impl Run<'_> {
         {
             let start = Height(end.0.saturating_sub(span)).max(floor);
             let is_older = further.is_some()
-                || Some(age::time_of(self.client, Some(start)).await?) < needed_from;
+                || needed_from.is_some()
+                    && Some(age::time_of(self.client, Some(start)).await?) < needed_from;
             // Only a cursor from a replica names its timeline.
             let (mut cursor, mut pages) = (Cursor { height: start, ..now }, 0);
             // A span is read forwards, so a full one would spend its time on blocks that are not needed.
@@ -210,7 +211,7 @@ impl Run<'_> {
                     if needed_from.is_some() && !is_older {
                         return Ok(Some(Link::Unreadable));
                     }
-                    let above = self.search_above_gap(sought, cursor, end, needed_from);
+                    let above = self.search_above_gap(sought, cursor, end, needed_from, &mut lost);
                     if let ControlFlow::Break(link) = Box::pin(above).await? {
                         return Ok(link);
                     }
@@ -246,17 +247,18 @@ impl Run<'_> {
         Ok(None)
     }
 
-    /// Reads the blocks from `end` down to the newest that is lost, or else to `gap`. It breaks with the result of the
-    /// whole search, unless it has read them all.
+    /// Reads the blocks from `end` down to `gap`. It breaks with the result of the whole search, unless it has read all
+    /// that are not lost.
     ///
-    /// A slow page only has its span halved. The search ends early only at a block that the replicas show to be lost, and
-    /// only for undated CSV, which that would else stop for good.
+    /// A slow page only has its span halved. A block that the replicas show to be lost ends the search for a dated file.
+    /// Undated CSV, which it would else stop for good, passes a few.
     async fn search_above_gap(
         &self,
         sought: &Sought<'_>,
         gap: Cursor,
         end: Height,
         needed_from: Option<Timestamp>,
+        lost: &mut usize,
     ) -> Result<ControlFlow<Option<Link>>, Error> {
         let (mut spans, mut halvings) = (vec![(gap.height, end)], 0);
         while let Some((start, end)) = spans.pop() {
@@ -277,8 +279,9 @@ impl Run<'_> {
             }
             if cursor.height >= end {
                 continue;
-            } else if is_one && needed_from.is_none() {
-                return Ok(ControlFlow::Break(None));
+            } else if is_one && needed_from.is_none() && *lost < LOST_BLOCKS_MAX {
+                *lost += 1;
+                continue;
             } else {
                 let middle = Height(cursor.height.0.midpoint(end.0));
                 spans.extend(
@@ -290,7 +293,8 @@ impl Run<'_> {
             }
             if is_one || halvings > HALVINGS_MAX {
                 // All from `end` on has been read.
-                let is_enough = Some(age::time_of(self.client, Some(end)).await?) < needed_from;
+                let is_enough = needed_from.is_some()
+                    && Some(age::time_of(self.client, Some(end)).await?) < needed_from;
                 return Ok(ControlFlow::Break((!is_enough).then_some(Link::Unreadable)));
             }
         }
@@ -311,7 +315,7 @@ impl Run<'_> {
         if sought.rows.get(&id).is_some_and(is_own) {
             return None;
         }
-        let is_named = id.0[6] >> 4 == 8;
+        let is_named = id.is_from_name();
         if is_named && self.is_made_from_name(sought, id, transfer) {
             return Some(Link::Name);
         }

@@ -31,7 +31,8 @@ cases! {
         Operation::Release(_),
     ]
     V2: [Operation::Identified(_) | Operation::Offer { .. } | Operation::Return(_), Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }, Operation::InCurrency(_)]
-    V4: [Operation::Detailed(_) | Operation::Notify(_)];
+    V4: [Operation::Detailed(_) | Operation::Notify(_)]
+    V5: [Operation::Until(_)];
     Operation::Admin(admin) => command_case(admin)
 }
 
@@ -81,6 +82,10 @@ pub(crate) fn missing(history: &[Arc<Executed>]) -> Vec<&'static str> {
     for block in history {
         for ((_, request), effect) in block.body.requests().zip(&block.effects) {
             shown.extend([case(&request.operation, effect), effect_case(effect)]);
+            // A deadline settles only inside an id.
+            if request.operation.deadline().is_some() {
+                shown.insert(case(request.operation.without_id(), effect));
+            }
         }
     }
     // Only the first rules refuse this.

@@ -44,7 +44,8 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let queries = [first, second, Query::Seal { at_least: Height(4) }];
     let queries =
         queries.map(|query| Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query));
-    blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &queries));
+    let batches = [&queries[..], &deadlines_and_files(Timestamp(5000))].concat();
+    blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &batches));
     blocks.extend(settlements(Height(5)));
     ledger.execute(&blocks);
     while ledger.tip().height.0 < RANDOM_BLOCKS {
@@ -64,6 +65,37 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let batch = operators_batch(1000, vec![floor(1), floor(u64::MAX), floor(2), admin(activate)]);
     blocks.push(attested_block(ledger.tip().height.next(), Timestamp(0), &support, &[batch]));
     blocks
+}
+
+/// An offer on each side of its deadline, files of which one is forgotten, and an instruction of release 0.4.0 that uses
+/// up its alias.
+fn deadlines_and_files(now: Timestamp) -> [Batch; 6] {
+    let transfer = Transfer::new(AccountId(1000), AccountId(1001), Amount(1));
+    let offer = |nth: u8| {
+        let offer = Operation::Offer { transfer: transfer.clone(), lifetime_ms: 1 };
+        offer.until(Timestamp(now.0 + (u64::from(nth) << 40))).with_id(PaymentId([90 + nth; 16]))
+    };
+    let member = MemberId(900);
+    let setup = [
+        Admin::AddMember { member, name: "".into() },
+        Admin::AddKey { member, key: KeyId(0), hash: Digest::default() },
+        Admin::RetireClients { member, first: 5, last: LATE_CLIENT },
+    ];
+    let file = |count: u64| Batch {
+        client: ClientId { member, number: NAMES_CLIENT },
+        ..operators_batch(count << FILE_HASH_BITS, vec![Operation::Release(HoldId(0))])
+    };
+    let details = Details::new(&br#"{"$iso20022":1,"PmtId":{"TxId":"A"}}"#[..]).unwrap();
+    let named =
+        |id| Operation::Transfer(transfer.clone()).with_details(details.clone()).with_id(id);
+    let named = |id| Batch {
+        client: ClientId { member, number: UNCLAIMING_CLIENT },
+        ..operators_batch(0, vec![named(id)])
+    };
+    let [paid, barred] = [Subject::Payment.message_id("A"), PaymentId::from_name("A")].map(named);
+    let first =
+        operators_batch(158, setup.map(admin).into_iter().chain([offer(0), offer(1)]).collect());
+    [first, file(1), file(2), file(FILE_NAMES_MAX + 1), paid, barred]
 }
 
 /// Executes and returns a block whose rosters cannot close the epoch.
@@ -239,6 +271,7 @@ fn settlements(height: Height) -> [Block; 2] {
         choose(late, SettlementModel::Net),
         admin(Admin::RecordSettlement { settlement: settlement(payer, late, 0) }),
         admin(Admin::RecordSettlement { settlement: settlement(payee, late, 0) }),
+        admin(Admin::CloseDay { date: BusinessDate(0) }),
     ];
     [
         block(height, Timestamp(0), &[operators_batch(500, day)]),

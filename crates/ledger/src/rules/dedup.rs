@@ -5,10 +5,14 @@
 //!
 //! A range can be forgotten only if its numbers stay barred. So the operator frees ranges by
 //! *retiring* clients, which bars all their numbers, used or not, with one row for a whole span.
+//! The one exception is the client that remembers the names of a member's newest files.
 
 use std::collections::BTreeSet;
 
-use kestrel_types::{Batch, ClientId, Effect, MemberId, Operation, Refusal, RulesVersion, Seq};
+use kestrel_types::{
+    Batch, ClientId, Effect, FILE_HASH_BITS, FILE_NAMES_MAX, LATE_CLIENT, MemberId, Operation,
+    Refusal, RulesVersion, Seq,
+};
 
 use super::{Rules, Verdict, require, require_room};
 use crate::{
@@ -55,23 +59,49 @@ impl Rules<'_> {
         spans.slots().at_or_below(client).is_some_and(|slot| spans[slot].covers(client))
     }
 
-    /// Retires the member's clients from `first` to `last`, and frees the lowest of their ranges.
+    /// Retires the member's clients from `first` to `last`. From rules 5 on, that passes over the client of its late files.
     pub(super) fn retire(&mut self, member: MemberId, first: u64, last: u64) -> Verdict {
         self.state.member(member).ok_or(Refusal::UnknownMember)?;
         require(first <= last, Refusal::InvalidClients)?;
-        let client = |number| ClientId { member, number };
-        let (spans, ranges) = (&self.state.retirements, &self.state.ranges);
-        let span_of = |number| {
-            let span = spans.slots().at_or_below(client(number)).map(|slot| spans[slot]);
-            span.filter(|span| span.covers(client(number)))
-        };
-        let joined = RetirementRow {
+        let spares_late = self.version >= RulesVersion::V5
+            && member != MemberId::OPERATOR
+            && !self.is_retired(ClientId { member, number: LATE_CLIENT });
+        let mut barred = self.joined(member, first, last);
+        if spares_late && barred.first <= LATE_CLIENT + 1 && LATE_CLIENT - 1 <= barred.last {
+            barred =
+                self.joined(member, barred.first.min(LATE_CLIENT), barred.last.max(LATE_CLIENT));
+        }
+        require((barred.first, barred.last) != (0, u64::MAX), Refusal::InvalidClients)?;
+        if !spares_late || !(first..=last).contains(&LATE_CLIENT) {
+            return self.retire_span(member, first, last);
+        }
+        let sides = [(first, LATE_CLIENT - 1), (LATE_CLIENT + 1, last)].into_iter();
+        let sides = sides.filter(|(first, last)| first <= last);
+        let verdicts = sides.map(|(first, last)| self.retire_span(member, first, last));
+        verdicts.reduce(Result::or).unwrap_or(Err(Refusal::InvalidClients))
+    }
+
+    /// The retired span that has this client.
+    fn span_of(&self, member: MemberId, number: u64) -> Option<RetirementRow> {
+        let (spans, client) = (&self.state.retirements, ClientId { member, number });
+        spans.slots().at_or_below(client).map(|slot| spans[slot]).filter(|it| it.covers(client))
+    }
+
+    /// These clients with the retired spans that touch them.
+    fn joined(&self, member: MemberId, first: u64, last: u64) -> RetirementRow {
+        RetirementRow {
             member,
-            first: span_of(first.saturating_sub(1)).map_or(first, |below| below.first),
-            last: span_of(last.saturating_add(1)).map_or(last, |above| above.last),
-        };
-        require((joined.first, joined.last) != (0, u64::MAX), Refusal::InvalidClients)?;
-        let is_new = span_of(first).is_none_or(|span| span.last < last);
+            first: self.span_of(member, first.saturating_sub(1)).map_or(first, |below| below.first),
+            last: self.span_of(member, last.saturating_add(1)).map_or(last, |above| above.last),
+        }
+    }
+
+    /// Retires these clients, and frees the lowest of their ranges.
+    fn retire_span(&mut self, member: MemberId, first: u64, last: u64) -> Verdict {
+        let (client, joined) =
+            (|number| ClientId { member, number }, self.joined(member, first, last));
+        let (spans, ranges) = (&self.state.retirements, &self.state.ranges);
+        let is_new = self.span_of(member, first).is_none_or(|span| span.last < last);
         let theirs = ranges.slots().by_first.range((client(first), 0)..=(client(last), u64::MAX));
         let freed: Vec<_> = theirs.map(|(key, _)| *key).take(self.sweep_rows_max()).collect();
         require(is_new || !freed.is_empty(), Refusal::AlreadyRetired)?;
@@ -152,8 +182,29 @@ impl Rules<'_> {
                 }
                 self.state.edit_member(client.member).ranges += 1;
                 self.state.ranges.push(RangeRow { client, first: seq, last: seq, id_sum: 0 });
+                if client.has_file_names() && self.version >= RulesVersion::V5 {
+                    self.forget_old_files(client, Seq(seq));
+                }
             }
         }
         Ok(())
+    }
+
+    /// Files that are sent at once can have the same count, so each new one frees up to two old ones. A number with no
+    /// count stands for no file, and stays.
+    #[cold]
+    fn forget_old_files(&mut self, client: ClientId, newest: Seq) {
+        for _ in 0..2 {
+            let ranges = &mut self.state.ranges;
+            let mut files = ranges.slots().by_first.range((client, 1 << FILE_HASH_BITS)..);
+            let is_old = |it: &RangeRow| {
+                it.client == client
+                    && Seq(it.last).file_count() + FILE_NAMES_MAX <= newest.file_count()
+            };
+            let oldest = files.next().map(|(_, slot)| *slot);
+            let Some(slot) = oldest.filter(|it| is_old(&ranges[*it])) else { return };
+            ranges.swap_remove(slot);
+            self.state.edit_member(client.member).ranges -= 1;
+        }
     }
 }

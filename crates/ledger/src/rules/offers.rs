@@ -9,12 +9,12 @@
 
 use kestrel_types::{
     Amount, Elapsed, EventKind, LedgerEvent, MemberId, OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT,
-    OfferEnd, Operation, Outcome, PaymentId, Reference, Refusal, RulesVersion, Transfer,
+    OfferEnd, Operation, Outcome, PaymentId, Reference, Refusal, RulesVersion, Timestamp, Transfer,
 };
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
 use crate::{
-    offer_table::OfferRow,
+    offer_table::{Deadline, OfferRow},
     storage::{ROOM_AHEAD, Slot, prefetch_room},
 };
 
@@ -26,13 +26,14 @@ impl Rules<'_> {
     pub(super) fn offer(
         &mut self,
         sender: MemberId,
-        (id, lifetime_ms): (Option<PaymentId>, u32),
+        (id, lifetime_ms, deadline): (Option<PaymentId>, u32, Option<Timestamp>),
         transfer: &Transfer,
         guess: Guess,
     ) -> Verdict {
         let (offers, member) = (&self.state.offers, self.sender(sender));
         let id = id.ok_or(Refusal::InvalidOffer)?;
         require((1..=OFFER_LIFETIME_MS_MAX).contains(&lifetime_ms), Refusal::InvalidLifetime)?;
+        require(deadline.is_none_or(|it| self.now < it), Refusal::OfferExpired)?;
         let payment @ Payment { from, to, amount } = self.check(sender, transfer, guess)?;
         self.may_reserve(payment)?;
         let limit =
@@ -46,7 +47,8 @@ impl Rules<'_> {
 
         let expires = Elapsed(self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000));
         let (made_at, reference) = (self.height, Reference::new(transfer.reference.as_deref()));
-        let offer = OfferRow { name: (member, id), from, to, amount, expires, made_at, reference };
+        let (name, deadline) = ((member, id), Deadline::new(deadline));
+        let offer = OfferRow { name, from, to, amount, expires, made_at, deadline, reference };
         self.reserve(from, self.is_external(Payment { from, to: Some(to), amount }), amount);
         let slot = self.state.offers.push(offer);
         self.push_event(slot, EventKind::Offered { id, lifetime_ms });
@@ -74,14 +76,17 @@ impl Rules<'_> {
             .answered_offer(sender, answer)
             .zip(answer.answer())
             .ok_or(Refusal::UnknownOffer)?;
-        let OfferRow { name: (payer, _), from, to, amount, expires, .. } = self.state.offers[slot];
+        let OfferRow { name: (payer, _), from, to, amount, expires, deadline, .. } =
+            self.state.offers[slot];
         let is_suspended =
             self.version >= RulesVersion::V3 && self.state.members[payer].limits.suspended;
         let can_settle = !is_suspended
             && self.state.accounts[from].status.can_pay()
             && self.state.accounts[to].status.can_be_paid();
         let end = match asked {
-            _ if expires <= self.globals.elapsed => OfferEnd::Expired,
+            _ if expires <= self.globals.elapsed || deadline.has_come(self.now) => {
+                OfferEnd::Expired
+            }
             OfferEnd::Accepted if !can_settle => OfferEnd::Cancelled,
             _ => asked,
         };

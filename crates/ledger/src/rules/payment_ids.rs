@@ -7,7 +7,8 @@
 //! payment that the table can have forgotten.
 
 use kestrel_types::{
-    Batch, Effect, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request, RulesVersion,
+    Batch, Effect, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId, Request,
+    RulesVersion,
 };
 
 use super::Rules;
@@ -29,16 +30,16 @@ impl Rules<'_> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
         let key = (self.sender(batch.client.member), payment.id);
-        // An open offer may have outlived both the table and the retained history.
         let is_taken = if batch.client.member == MemberId::OPERATOR
             && self.version >= RulesVersion::V3
             && operation.is_issue()
         {
             self.state.payment_ids.holds(key)
         } else {
-            self.remembers_id(key) || self.state.offers.find(key).is_some()
+            self.is_id_taken(key)
         };
         if is_taken
+            || self.unclaimed_alias(batch, at).is_some_and(|it| self.is_alias_taken((key.0, it)))
             || batch.annex.repeats.contains(&(at as u16))
             || request.number().is_some_and(|seq| self.is_used(batch.client, seq))
         {
@@ -78,7 +79,31 @@ impl Rules<'_> {
             range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
         self.remember_id(if operation.is_issue() { key } else { self.key_of_payment(key) });
+        if let Some(alias) = self.unclaimed_alias(batch, at) {
+            self.remember_alias((key.0, alias));
+        }
         Ok(())
+    }
+
+    /// An open offer may have outlived both the table and the retained history.
+    #[inline(always)]
+    fn is_id_taken(&self, key: IdKey) -> bool {
+        self.remembers_id(key) || self.state.offers.find(key).is_some()
+    }
+
+    #[inline(always)]
+    fn unclaimed_alias(&self, batch: &Batch, at: usize) -> Option<PaymentId> {
+        batch.unclaimed_alias(at).filter(|_| self.version >= RulesVersion::V5)
+    }
+
+    #[cold]
+    fn is_alias_taken(&self, key: IdKey) -> bool {
+        self.is_id_taken(key)
+    }
+
+    #[cold]
+    fn remember_alias(&mut self, key: IdKey) {
+        self.remember_id(key);
     }
 
     /// Where the table keeps the id of a request that issues no money. The operator's are kept apart, or one key

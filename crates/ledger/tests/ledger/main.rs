@@ -9,6 +9,7 @@ mod details;
 mod directory;
 mod epochs;
 mod explorer;
+mod file_clients;
 mod genesis;
 mod limits;
 mod offers;

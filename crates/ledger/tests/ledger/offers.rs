@@ -27,6 +27,8 @@ struct Banks {
     model: Option<Model>,
     /// Each member's last number.
     numbers: Vec<u64>,
+    /// That of the next blocks.
+    date: Timestamp,
 }
 
 impl Banks {
@@ -38,7 +40,7 @@ impl Banks {
         let mut model = Model::new(&genesis(3));
         (model.header.rules, model.header.next_rules) = (rules, rules);
         let ledger = Ledger::genesis_under(rules, genesis(3), Default::default()).unwrap();
-        Self { ledger, model: Some(model), numbers: vec![0; 4] }
+        Self { ledger, model: Some(model), numbers: vec![0; 4], date: Timestamp(0) }
     }
 
     fn without_model(members: u64) -> Self {
@@ -46,6 +48,7 @@ impl Banks {
             ledger: Ledger::genesis(genesis(members), Default::default()).unwrap(),
             model: None,
             numbers: vec![0; members as usize + 1],
+            date: Timestamp(0),
         }
     }
 
@@ -68,7 +71,7 @@ impl Banks {
             }
         }));
         let (height, elapsed_us) = (self.ledger.tip().height.next(), after_ms * 1000);
-        let times = BlockTime { time: Timestamp(0), elapsed_us };
+        let times = BlockTime { time: self.date, elapsed_us };
         let executed = self.ledger.execute(&[block(height, times, &batches)]).remove(0);
         self.ledger.finalize(height);
         self.model.iter_mut().for_each(|model| model.check(&executed));
@@ -119,6 +122,32 @@ fn admin(command: Admin) -> Operation {
 
 fn refused(refusal: Refusal) -> Effect {
     Effect::Recorded(Outcome::Refused(refusal))
+}
+
+#[test]
+fn an_offer_settles_only_before_its_deadline_however_little_time_has_elapsed() {
+    const DEADLINE: u64 = 1_800_000_000_000_000;
+    let until = |nth, deadline| {
+        offer(nth, 5, 60_000).inner().clone().until(Timestamp(deadline)).with_id(id(nth))
+    };
+    let mut banks = Banks::new();
+    banks.date = Timestamp(DEADLINE - 1);
+    for (nth, deadline) in [(1, DEADLINE), (2, DEADLINE), (3, DEADLINE + 1), (4, u64::MAX)] {
+        assert_eq!(banks.send(1, until(nth, deadline)).0, SETTLED);
+    }
+    assert_eq!(banks.send(2, accept(1)), (SETTLED, Some(Accepted)));
+
+    banks.ledger = crate::restore(&banks.ledger.checkpoint(), 1);
+    banks.date = Timestamp(DEADLINE);
+    assert_eq!(banks.send(2, accept(2)), (refused(OfferExpired), Some(Expired)));
+    for nth in [3, 4] {
+        assert_eq!(banks.send(2, accept(nth)), (SETTLED, Some(Accepted)));
+    }
+    for (nth, deadline) in [(5, DEADLINE), (6, 0)] {
+        assert_eq!(banks.send(1, until(nth, deadline)), (refused(OfferExpired), None));
+    }
+    assert_eq!(banks.account(1), (-15, 0));
+    assert!(Banks::under(RulesVersion::V4).run(0, [(1, until(1, DEADLINE))]).effects.is_empty());
 }
 
 #[test]

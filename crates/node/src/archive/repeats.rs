@@ -10,7 +10,9 @@ use kestrel_store::{
     Disk, HistoryReader,
     history::{About, Found, FoundAttempt, Question, Unavailable},
 };
-use kestrel_types::{Answer, Batch, Effect, Evidence, MemberId, Operation, RulesVersion, codec};
+use kestrel_types::{
+    Answer, Batch, Effect, Evidence, MemberId, Operation, PaymentId, RulesVersion, codec,
+};
 
 use crate::Work;
 
@@ -134,10 +136,20 @@ impl Repeats {
                     return Some(Question::Number(self.batch.client, seq));
                 }
                 _ if effect == Effect::Retired => Answer::Retired,
+                _ if self.has_met_alias(at) => Answer::Conflict,
                 _ => Answer::TooOld,
             },
         });
         None
+    }
+
+    /// Whether a duplicate whose id is in no block can be an instruction that has gone another way: the ledger's table
+    /// also holds the [aliases that release 0.4.0 leaves unclaimed](Batch::unclaimed_alias), which are hashes.
+    fn has_met_alias(&self, at: u16) -> bool {
+        let id = self.batch.requests[usize::from(at)].operation.payment_id();
+        !self.batch.annex.repeats.contains(&at)
+            && (id.is_some_and(PaymentId::is_from_name)
+                || self.batch.unclaimed_alias(at.into()).is_some())
     }
 
     /// Says in the annex what is known of the payment that a request which was held back names.

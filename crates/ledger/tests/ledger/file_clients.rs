@@ -1,0 +1,108 @@
+//! The clients of a member's files. The model executes every block too.
+
+use kestrel_ledger::{Genesis, GenesisMember, Ledger};
+use kestrel_model::{Model, block};
+use kestrel_types::*;
+
+const BANK: MemberId = MemberId(1);
+const NEW: Effect = Effect::Recorded(Outcome::Refused(Refusal::ZeroAmount));
+
+struct Checked(Ledger, Model);
+
+impl Checked {
+    fn under(rules: RulesVersion) -> Self {
+        let keys = vec![(KeyId(0), Digest::default())];
+        let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
+        let genesis = Genesis { members: (0..2).map(member).collect(), ..Genesis::default() };
+        let mut model = Model::new(&genesis);
+        (model.header.rules, model.header.next_rules) = (rules, rules);
+        Self(Ledger::genesis_under(rules, genesis, Default::default()).unwrap(), model)
+    }
+
+    fn send(&mut self, member: MemberId, number: u64, seq: u64, operation: Operation) -> Effect {
+        let batch = Batch {
+            client: ClientId { member, number },
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: vec![Request { seq: Seq(seq), operation }],
+            annex: Annex::default(),
+        };
+        let height = self.0.tip().height.next();
+        let executed = self.0.execute(&[block(height, Timestamp(0), &[batch])]).remove(0);
+        self.0.finalize(height);
+        self.1.check(&executed);
+        executed.effects[0]
+    }
+
+    fn file(&mut self, number: u64, (count, hash): (u64, u64)) -> Effect {
+        let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
+        self.send(BANK, number, count << FILE_HASH_BITS | hash, Operation::Transfer(nothing))
+    }
+
+    fn files(&self, number: u64) -> Vec<u64> {
+        let used = self.0.final_state().used(ClientId { member: BANK, number }, usize::MAX);
+        used.iter().map(|it| it.start().file_count()).collect()
+    }
+}
+
+#[test]
+fn a_new_file_makes_rules_5_forget_two_that_are_too_many_files_older_and_no_other_number() {
+    let counts = [0, 1, 1, 1, 2, FILE_NAMES_MAX, FILE_NAMES_MAX + 1, FILE_NAMES_MAX + 1];
+    let kept = [0, 2, FILE_NAMES_MAX, FILE_NAMES_MAX + 1, FILE_NAMES_MAX + 1];
+    for (rules, number, expected) in [
+        (RulesVersion::V5, NAMES_CLIENT, &kept[..]),
+        (RulesVersion::V5, LATE_CLIENT, &counts),
+        (RulesVersion::V4, NAMES_CLIENT, &counts),
+    ] {
+        let mut ledger = Checked::under(rules);
+        let files = || counts.into_iter().zip((10..).step_by(2));
+        files().for_each(|file| assert_eq!(ledger.file(number, file), NEW));
+        assert_eq!(ledger.files(number), expected);
+        for file in files().filter(|(count, _)| *count != 1) {
+            assert_eq!(ledger.file(number, file), Effect::Duplicate);
+        }
+    }
+}
+
+#[test]
+fn a_retirement_under_rules_5_passes_over_a_members_late_client() {
+    let (settled, invalid) = (Outcome::Settled, Outcome::Refused(Refusal::InvalidClients));
+    let (v4, v5, late) = (RulesVersion::V4, RulesVersion::V5, LATE_CLIENT);
+    for (rules, member, first, last, outcome, retired) in [
+        (v5, BANK, late, late, invalid, [false; 3]),
+        (v5, BANK, 0, u64::MAX, invalid, [false; 3]),
+        (v5, BANK, 5, u64::MAX, settled, [true, false, true]),
+        (v5, BANK, 5, late, settled, [true, false, false]),
+        (v5, BANK, late, u64::MAX, settled, [false, false, true]),
+        (v5, MemberId::OPERATOR, late, late, settled, [false, true, false]),
+        (v4, BANK, late, late, settled, [false, true, false]),
+    ] {
+        let mut ledger = Checked::under(rules);
+        assert_eq!(ledger.file(late, (0, 7)), NEW);
+        let retire = Operation::Admin(Admin::RetireClients { member, first, last }.into());
+        assert_eq!(ledger.send(MemberId::OPERATOR, 1, 1, retire), Effect::Recorded(outcome));
+        let is_retired = |number| ledger.0.final_state().is_retired(ClientId { member, number });
+        assert_eq!([late - 1, late, late + 1].map(is_retired), retired, "{rules} {first} {last}");
+        assert_eq!(ledger.files(late).is_empty(), rules == v4);
+    }
+}
+
+#[test]
+fn rules_5_use_up_the_bare_id_of_what_release_0_4_0_sends_under_a_text() {
+    let nothing = Operation::Transfer(Transfer::new(AccountId(0), AccountId(0), Amount(0)));
+    let details = Details::new(&br#"{"$iso20022":1,"PmtId":{"TxId":"A"}}"#[..]).unwrap();
+    let message = nothing.clone().with_details(details).with_id(Subject::Payment.message_id("A"));
+    let bare = nothing.with_id(PaymentId::from_name("A"));
+    for (rules, client, second) in [
+        (RulesVersion::V5, UNCLAIMING_CLIENT, Effect::Duplicate),
+        (RulesVersion::V5, FILE_CLIENT, NEW),
+        (RulesVersion::V4, UNCLAIMING_CLIENT, NEW),
+    ] {
+        let ways = [(client, &message), (0, &bare)];
+        for ways in [ways, [ways[1], ways[0]]] {
+            let mut ledger = Checked::under(rules);
+            let effects = ways.map(|(client, it)| ledger.send(BANK, client, 0, it.clone()));
+            assert_eq!(effects, [NEW, second]);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The client numbers of `file send` and the connector.
+//!
+//! Each is exact in JSON, and far above those that are made from the date.
+
+use crate::{ClientId, MemberId, Seq};
+
+/// Marks their rows and claims, which have no sequence numbers.
+pub const FILE_CLIENT: u64 = (1 << 53) - 4;
+
+/// Marks those of release 0.4.0, which [claims no alias](crate::Batch::unclaimed_alias).
+pub const UNCLAIMING_CLIENT: u64 = (1 << 53) - 3;
+
+/// Has a number for each file that was sent late. From rules 5 on a retirement passes over it, since no such file could be
+/// sent without it.
+pub const LATE_CLIENT: u64 = (1 << 53) - 2;
+
+/// Has a number for each of the newest files: a count of the member's files, and below it a hash of the file's name.
+/// From rules 5 on, a new one makes the ledger forget those that are [`FILE_NAMES_MAX`] files older.
+pub const NAMES_CLIENT: u64 = (1 << 53) - 1;
+
+/// How many files that client remembers.
+pub const FILE_NAMES_MAX: u64 = 1024;
+
+/// The bits of such a number that hold the hash.
+pub const FILE_HASH_BITS: u32 = 35;
+
+impl ClientId {
+    /// Whether it remembers a member's files, which an operator does not send.
+    #[inline]
+    pub fn has_file_names(self) -> bool {
+        self.number == NAMES_CLIENT && self.member != MemberId::OPERATOR
+    }
+}
+
+impl Seq {
+    /// Of a number of [`NAMES_CLIENT`], which of its member's files it stands for, counting from 1.
+    pub fn file_count(self) -> u64 {
+        self.0 >> FILE_HASH_BITS
+    }
+}
