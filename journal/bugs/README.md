@@ -12,9 +12,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
-| [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
-| [An instant payment can settle after its time is up](connector/instant-payment-outlives-its-time.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
@@ -22,10 +20,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
-| [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
-| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | open |
+| [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
-| [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [In the simulator, an accused voter that has missed an epoch never comes back](recovery/accused-voter-misses-an-epoch.md) | open |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
@@ -47,7 +43,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
 | [An open stream takes about 7 KiB more than it is charged](server/open-stream-is-undercharged.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
-| [Offers of under a second make a member silent](server/short-offers-make-a-member-silent.md) | open |
 | [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
@@ -160,7 +155,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Members' moves prolonged an overload](clients/overloads-that-drain-too-slowly.md) | fixed |
 | [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
 | [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
-| [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | open |
+| [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
 | [Python's first check of aliases had gaps, and barred sound payments](clients/python-aliases.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
@@ -258,7 +253,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A second connector called an ended offer open](connector/ended-offer-called-open.md) | fixed |
 | [A payment with a fee leg could not be returned](connector/fee-leg.md) | fixed |
 | [The first array after a restart ran out of time](connector/first-array-after-a-restart.md) | fixed |
-| [An instant payment can settle after its time is up](connector/instant-payment-outlives-its-time.md) | partly fixed |
+| [An instant payment can settle after its time is up](connector/instant-payment-outlives-its-time.md) | fixed |
 | [An offer that is refused as late has no end in the stream](connector/late-offer-has-no-end-in-the-stream.md) | fixed |
 | [A return did not name its payment as its reader knew it](connector/names-of-a-returned-payment.md) | fixed |
 | [A repeated recall was too old once its payment was](connector/notice-outlives-its-payment.md) | fixed |
@@ -396,6 +391,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A reused TxId of 32 digits, or RtrId, was called settled](files/long-transaction-id.md) | fixed |
 | [A file never finished under a low limit on the rate](files/low-rate-limit.md) | fixed |
 | [A message that gained UETRs was paid again](files/message-that-gains-uetrs.md) | fixed |
+| [A message was paid without its parties, with only a warning](files/message-without-its-details.md) | fixed |
 | [Round millions were paid as thousands](files/millions-with-an-apostrophe.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A mobile number was paid as an account](files/mobile-number.md) | fixed |
@@ -416,18 +412,20 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | fixed |
 | [A renamed pain.001 without its first payer's rows was paid again](files/renamed-copy-of-later-payers.md) | fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
+| [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | fixed |
 | [A report rejected a row that was paid](files/renumbered-paid-row-is-rejected.md) | fixed |
 | [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
 | [A file with no name was paid again once its ids were respelt](files/respelt-ids.md) | fixed |
-| [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
+| [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
 | [A return that named its bank in RtrChain went to another](files/return-chain.md) | fixed |
 | [One return was made by the connector, and again by a command or in another spelling](files/return-in-two-ways.md) | fixed |
 | [A settled return was rejected once its payment was past retention](files/return-outlives-its-payment.md) | fixed |
 | [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
+| [A return or a recall was sent again under the hash of its text](files/return-under-a-hash.md) | fixed |
 | [A repeated return within one bank was refused](files/return-within-a-bank.md) | fixed |
 | [The next day's TxId was called settled and not paid](files/reused-transaction-id.md) | fixed |
 | [Ids that a spreadsheet rewrote were paid again](files/rewritten-ids.md) | fixed |
@@ -441,7 +439,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Three sound files were refused](files/sound-files-refused.md) | fixed |
-| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | open |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
@@ -458,7 +456,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
-| [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | partly fixed |
+| [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | fixed |
 | [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | fixed |
 | [A message of attributes blocked the connector for minutes](files/xml-takes-quadratic-time.md) | fixed |
 
@@ -509,6 +507,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | fixed |
 | [A sound clock's drift passed for lost time](recovery/drift-passes-for-lost-time.md) | fixed |
 | [`recover` called a later voter's empty disk sound](recovery/empty-later-voter-is-called-sound.md) | fixed |
+| [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | fixed |
 | [A replica that was shown a forgotten vote took a vouch](recovery/forgotten-vote-takes-a-vouch.md) | fixed |
 | [A gateway in doubt keeps its members waiting](recovery/gateway-in-doubt-keeps-its-members.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
@@ -789,7 +788,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Feeds that resumed together, or two old statements, stopped every read of the history](server/resumed-feeds-stop-every-read.md) | fixed |
 | [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
 | [The second ordering of a batch hid the first, or reversed it](server/second-ordering-hides-the-first.md) | fixed |
-| [Offers of under a second make a member silent](server/short-offers-make-a-member-silent.md) | open |
+| [Offers of under a second make a member silent](server/short-offers-make-a-member-silent.md) | fixed |
 | [A link kept small TCP segments for good](server/small-segments-for-good.md) | fixed |
 | [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | fixed |
 | [A large member waits over a second on its spare connection](server/spare-connection-is-cold.md) | fixed |

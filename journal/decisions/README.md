@@ -12,7 +12,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A gateway in a crowd](a-gateway-in-a-crowd.md) | Lanes and the resolver give a backlog half of their time, news of a lost replica goes first to the members that used it, and the backoff holds only a margin above the value at which its queue began. |
 | [A million offers and acceptances a second](a-million-offers.md) | Feeds are read from blocks that are grouped by member, in turns and in columns. A spent budget drops the oldest filter of ids, and `since` bounds the search. |
 | [One admission layer](admission.md) | One record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused. |
-| [One instruction, several ids](aliases.md) | Each way in keeps its released id, and first claims the ids that the other ways would derive. The libraries look them up where they can. |
+| [One instruction, several ids](aliases.md) | Each way in keeps its released id, and first claims the ids that the other ways would derive. Release 0.4.0 claims nothing, so from rules 5 on the ledger finds its texts in the details. |
 | [A growth is announced before it happens](announced-growth.md) | Under rules 4 the roster first lists a growth's newcomers as candidates. A voter that has stored that list answers no roll call until each candidate has said that it knows of no later epoch. |
 | [The archive and the archiver](archive.md) | One process outside the replicas executes each block again, stores it in immutable objects that are named by their hashes, and raises the floor only after reading enough copies. |
 | [The leader of a bare majority asks for the date](asking-the-date.md) | A batch of such a leader's own gateway waits until its peers have told the date, and a busy gateway among distant sites waits only for the nearest. Placement and members' choice of gateway count that round trip. |
@@ -31,10 +31,12 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Coming back with a large ledger](coming-back.md) | A fetch goes to the disk and replaces the state only afterwards, a start reads its log a run at a time, and a catch-up pulls from several peers within a budget. A snapshot from elsewhere counts only with a certified seal. |
 | [The connector](connector.md) | The connector keeps no state, and makes a file's ids and claims from facts that it reads once. A message takes two trips through the ledger, since its claims must hold before it pays, and JSON takes one. |
 | [A required core, and how a client abandons batches](contract.md) | Five rules are required and the rest are options. Cancelling a stream abandons its batches, and nothing is looked up for them. |
+| [Copies of a file that its name does not show](copies-of-files.md) | The ledger's state remembers a member's last 1,024 files, so a renewed date pays none of them again. Rows with no ids are claimed for 20 hours, so a new name needs `--again`. |
 | [A pure core and four workers](core-and-workers.md) | A pure state machine and four workers with first-in, first-out queues, so that the simulator runs production's code. |
 | [Cutting a revoked key's requests out of a recovery](cutting-a-log.md) | The operator names revoked keys to `kestrel recover`, and keeps or cuts their uncertified requests. A cut replaces the log's end with one empty block of the new timeline's first term. |
 | [A cheaper way through the replica](data-path.md) | Blocks of 4 ms, small blocks run to completion, coalesced votes and a beat for members' sockets take a follower from 1.31 cores to 0.74 at peak, for about 2 ms of p99. The targets of 0.6 cores and 123 ms were missed. |
 | [Dates after a restore, and clocks without witnesses](dates-and-lone-clocks.md) | No command confirms a date by its own clock. Clocks that say a date before the ledger's creation cannot refuse its first block. |
+| [The deadline of an offer](deadlines-of-offers.md) | From rules 5 on an offer may name a date at which it can no longer be made or answered. Its lifetime still decides when it expires. |
 | [A deeper pipeline on busy cores](deep-pipeline.md) | The leader takes its executor's capacity from CPU time, lets a broad load fill the pipeline twice as deep, and serves a brief queue in order. Before, its rate fell until a block passed the executor in 12 ms, with cores idle. |
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Details for the payee](details.md) | Details are an opaque wrapper in the payment's block. Their hash goes into the request's stamp and seal, so no salt is sent or stored, and a receipt keeps the form that release 0.3.0 verifies. |

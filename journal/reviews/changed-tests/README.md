@@ -20,6 +20,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Two cases follow the advice of an error](cases-that-follow-an-error.md).
 - [A test of recovery waits for its own block](change-that-only-the-last-disk-holds.md).
 - [Tests that changed with the claims of files](claims-of-files.md). Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.
+- [Tests changed for copies of files, lost details and early dates](copies-and-late-instructions.md).
 - [Tests that demanded four copies](copies-become-parity.md).
 - [`--cut` without `--revoked`](cut-without-revoked.md).
 - [A trace's offers may have details](details-in-traces.md).
