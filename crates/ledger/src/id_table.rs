@@ -57,7 +57,7 @@ impl Row for IdRow {
     type Index = IdIndex;
     type Leaf = [u8; 64];
 
-    const BUSY_ROWS: usize = ID_ROWS_MAX;
+    const BUSY_ROWS: &[usize] = &[ID_ROWS_MAX];
 
     fn blank() -> Self {
         Self::default()

@@ -54,7 +54,8 @@ impl Row for OfferRow {
     type Index = OfferIndex;
     type Leaf = [u8; 128];
 
-    const BUSY_ROWS: usize = 1 << 21;
+    /// The second is all that the rules let 10,000 members have open, as they may while an overload delays the answers.
+    const BUSY_ROWS: &[usize] = &[1 << 18, 20 << 20];
 
     fn blank() -> Self {
         Self::default()
@@ -372,6 +373,18 @@ mod tests {
         (0..1000).for_each(|nth| _ = table.push(offer(1, nth.into(), WINDOW_US + nth, nth / 10)));
         let mixed = table.slots().lists.iter().filter(|it| it.is_mixed).map(|it| it.len);
         assert_eq!(mixed.sum::<usize>(), WINDOW_OFFERS_MAX as usize);
+    }
+
+    #[test]
+    fn a_backlog_of_answers_moves_no_large_table() {
+        let (mut table, mut moved) = (Table::<OfferRow>::default(), 0);
+        for len in (0..(1 << 23) + 10_000 * 1024).step_by(1024) {
+            let room = table.unopened(0).capacity();
+            if table.unopened(len).capacity() > room {
+                moved += room * size_of::<OfferRow>();
+            }
+        }
+        assert!(moved < 40 << 20, "{moved} bytes");
     }
 
     #[test]

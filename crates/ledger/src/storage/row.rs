@@ -17,9 +17,9 @@ pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'stat
     /// The row as it is hashed.
     type Leaf: Leaf;
 
-    /// How many rows the table may reach under load. Once it is busy it takes room for them all, since every
-    /// replica would otherwise pause at the same block to move it.
-    const BUSY_ROWS: usize = 0;
+    /// How many rows the table may reach under rising loads. Once it is busy it takes room for the next of these, since
+    /// every replica would otherwise pause at the same block to move it, and hold it twice meanwhile.
+    const BUSY_ROWS: &[usize] = &[];
 
     /// Fills a slot until its chunk arrives.
     fn blank() -> Self;
