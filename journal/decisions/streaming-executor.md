@@ -1,6 +1,6 @@
 # Streaming blocks through the executor
 
-**Status:** current.
+**Status:** partly replaced by [a block's way](a-blocks-way.md), which prepares a block as soon as it is queued.
 
 **Summary:** One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window.
 
