@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, TokenBucket, codec};
 
 use crate::{
-    losses::Losses,
+    losses::{Losses, common_outage_ms},
     packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
     parity::parity_for,
     path::{Estimate, GROUP_TIME_MAX, Path},
@@ -110,7 +110,7 @@ impl Transport {
 
     /// Sends a message, which must not be empty. It is dropped if its stream is down.
     pub fn send(&mut self, now: Duration, to: ReplicaId, class: Class, message: Bytes) {
-        let outage = self.outage(now);
+        let outage = self.outage(now, to);
         let (size, is_redundant) = (message.len(), outage.is_some());
         let is_path_up = self.is_path_up(now, to);
         let Peer { senders, path, .. } = &mut self.peers[to];
@@ -178,7 +178,7 @@ impl Transport {
         let Ok(Packet { number, report, ack, shards, relayed }) = codec::decode(bytes) else {
             return;
         };
-        self.losses.on_packet(path.hear(now, number, report));
+        self.losses.on_packet(peer, path.hear(now, number, report));
         if let (Some(sender), Some(ack)) = (&mut senders[Class::Ordered as usize], ack) {
             sender.on_ack(&ack);
         }
@@ -205,6 +205,8 @@ impl Transport {
             if self.path(to).and_then(Path::due).is_some_and(|due| due <= now) {
                 self.encode(now, to);
                 let report = report.get_or_insert_with(|| self.report(now));
+                let seen = self.ids().map(|peer| self.losses.outage_ms(peer));
+                report.outage_ms = self.losses.outage_ms(to).max(common_outage_ms(seen));
                 let receiver = self.peers[to].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
                 let packets = self.path_mut(to).pack(now, report, ack);
@@ -221,9 +223,9 @@ impl Transport {
         self.peers.values().flat_map(timers).flatten().min()
     }
 
-    /// Whether packets have lately been lost, so that parity is sent.
+    /// Whether packets have lately been lost, so that parity is sent to some peer.
     pub fn is_redundant(&self, now: Duration) -> bool {
-        self.outage(now).is_some()
+        self.ids().any(|peer| self.outage_ms_with(now, peer).is_some())
     }
 
     /// Whether datagrams are passing both ways.
@@ -231,11 +233,17 @@ impl Transport {
         self.path(peer).is_some_and(|path| path.onward_ms(now, self.id).is_some())
     }
 
-    /// The longest that this replica or any that it hears has lately seen. One that sees no loss
-    /// may only have been lucky, or be the sender on the path that loses.
-    fn outage(&self, now: Duration) -> Option<Duration> {
-        let reported = self.ids().filter_map(|peer| self.path(peer)?.report(now)?.outage_ms);
-        reported.chain(self.losses.outage_ms()).max().map(|ms| Duration::from_millis(ms.into()))
+    /// How long the outages on the way to `peer` are taken to be, if packets are lost there at all.
+    fn outage(&self, now: Duration, peer: ReplicaId) -> Option<Duration> {
+        let common = common_outage_ms(self.ids().map(|other| self.outage_ms_with(now, other)));
+        self.outage_ms_with(now, peer).max(common).map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    /// The longest that either end has lately seen. One that sees no loss may only have been lucky, or be the
+    /// sender on the path that loses.
+    fn outage_ms_with(&self, now: Duration, peer: ReplicaId) -> Option<u8> {
+        let reported = self.path(peer).and_then(|path| path.report(now)?.outage_ms);
+        reported.max(self.losses.outage_ms(peer))
     }
 
     /// Hands the stream what datagrams have not delivered in time.
@@ -261,7 +269,7 @@ impl Transport {
     /// A group is closed as soon as there is room for ample parity. Until then it grows, and so needs
     /// a smaller share of parity, but a loss in it waits longer.
     fn close_group_if_due(&mut self, now: Duration, to: ReplicaId) {
-        let (outage, uplink) = (self.outage(now), self.uplink);
+        let (outage, uplink) = (self.outage(now, to), self.uplink);
         let path = self.path_mut(to);
         let Some(opened_at) = path.encoder.opened_at() else { return };
         let Some(outage) = outage else { return path.close_group(now, Duration::ZERO, 0) };
@@ -310,7 +318,7 @@ impl Transport {
     /// Sends a copy on the path to `peer`, if there is room. A full uplink does not stop those
     /// of signals: they are tiny, and a leader under load needs them most.
     fn send_copy(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
-        let (size, outage) = (fragment.size(), self.outage(now).unwrap_or_default());
+        let (size, outage) = (fragment.size(), self.outage(now, peer).unwrap_or_default());
         if self.path(peer).is_some_and(|it| holds(&it.allowance, now, size, COPY_SHARE))
             && (fragment.class == Class::Signal || holds(&self.uplink, now, size, COPY_SHARE))
         {
@@ -330,15 +338,12 @@ impl Transport {
         }
     }
 
+    /// All but the losses, which depend on the receiver.
     fn report(&self, now: Duration) -> Report {
         let heard = |peer| self.path(peer).filter(|path| path.report(now).is_some());
         let paths = self.ids().filter_map(|peer| Some((peer, heard(peer)?.round_trip_ms())));
         let (ids, round_trips_ms): (Vec<_>, _) = paths.take(kestrel_types::REPLICAS_MAX).unzip();
-        Report {
-            outage_ms: self.losses.outage_ms(),
-            heard: ids.into_iter().collect(),
-            round_trips_ms,
-        }
+        Report { outage_ms: None, heard: ids.into_iter().collect(), round_trips_ms }
     }
 
     fn path(&self, peer: ReplicaId) -> Option<&Path> {
