@@ -72,5 +72,6 @@ A new ledger's profile is flat. The table of pending ids has 13%, hashing the id
 
 ## What is left
 
+- **140 ms is not shown,** for want of [a machine that could](../measurements/a-disk-for-each-replica.md#the-answer). The budget was not timed during a rebuild, nor at the national size.
 - A gateway whose disk cannot keep up with its reads has 128 under way, and its log waits behind them: 17 ms an operation at 7,000 a second. That happens for a moment after a stall. A window that follows the disk would cut it to a few milliseconds.
 - Each sweep looks at every segment to say what it covers. That is 100,000 at five days, and was not timed.
