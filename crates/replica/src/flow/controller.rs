@@ -37,7 +37,7 @@ const BROAD_PARTS: (f64, f64) = (0.2, 0.4);
 const DEPTH_MAX: f64 = 3.0;
 /// A broad load is served in the order of its arrival while the queue is no longer than this. The fair queue would put
 /// all of the wait on the largest members, and so make it several times as long.
-const BRIEF_QUEUE: Duration = Duration::from_millis(100);
+const BRIEF_QUEUE: Duration = Duration::from_millis(30);
 /// A block takes the leader's link for at most this many quanta. On a thin link, a shorter one would be
 /// mostly votes and framing.
 const SENDING_QUANTA: u32 = 3;

@@ -99,7 +99,7 @@ fn the_fifth_replica_is_kept_near_enough_to_take_the_place_of_one_that_fails() {
     assert_within(stall, 0..=350);
 }
 
-/// The members' sizes follow Zipf's law, so a fair queue would put each hiccup's whole backlog on the first few.
+/// The members' sizes follow Zipf's law, so the fair queue puts any backlog at the leader on the first few.
 #[test]
 fn a_load_near_the_capacity_of_noisy_executors_leaves_no_site_far_behind() {
     let mut cluster = machines(Setup { members: 400, ..seed::setup() }, &[]);

@@ -279,7 +279,7 @@ fn blocks_of_a_broad_load_grow_for_as_long_as_they_would_wait_for_the_executors(
 
 #[test]
 fn only_a_brief_queue_of_a_broad_load_is_served_in_order() {
-    assert!(loaded(0.6, Duration::ZERO).serves_in_order(100_000));
-    assert!(!loaded(0.6, Duration::ZERO).serves_in_order(101_000));
+    assert!(loaded(0.6, Duration::ZERO).serves_in_order(30_000));
+    assert!(!loaded(0.6, Duration::ZERO).serves_in_order(31_000));
     assert!(!loaded(0.05, Duration::ZERO).serves_in_order(1));
 }
