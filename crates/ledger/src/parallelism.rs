@@ -1,5 +1,6 @@
 //! Sharing work among threads, but only as many as it pays for.
 
+use kestrel_types::Height;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
@@ -18,6 +19,7 @@ impl Pool {
     pub(crate) fn new(threads: usize) -> Self {
         let builder = ThreadPoolBuilder::new().num_threads(threads);
         let start = || {
+            let builder = builder.start_handler(|_| take_usual_priority());
             let pool = builder.thread_name(|nth| format!("ledger-{nth}")).build().ok()?;
             Some((pool, Helpers::start(threads).ok()?))
         };
@@ -37,10 +39,10 @@ impl Pool {
         self.has_threads() && Helpers::is_current()
     }
 
-    /// Has one of its threads do `work`, or does it at once if it has none.
-    pub(crate) fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+    /// Has one of its threads do `work`, or does it at once if it has none. Work for a lower `height` goes first.
+    pub(crate) fn spawn(&self, height: Height, work: impl FnOnce() + Send + 'static) {
         match &self.0 {
-            Some((_, helpers)) => helpers.spawn(work),
+            Some((_, helpers)) => helpers.spawn(height, work),
             None => work(),
         }
     }
@@ -57,6 +59,14 @@ impl Pool {
             }
             _ => work(Parallelism::ONE),
         }
+    }
+}
+
+/// Gives a new thread the priority of its process. It has inherited that of the applying thread, which may be higher.
+pub(crate) fn take_usual_priority() {
+    #[cfg(target_os = "linux")]
+    if let Ok(usual) = rustix::process::getpriority_process(Some(rustix::process::getpid())) {
+        _ = rustix::process::setpriority_process(None, usual);
     }
 }
 

@@ -8,10 +8,10 @@ use std::{ops::Range, sync::Arc};
 
 use hashbrown::HashMap;
 use kestrel_ed25519::{Rule, Signed, Verifier};
-use kestrel_types::{Batch, Body, ClusterId, Credential, Digest, Identity, MemberId};
+use kestrel_types::{Batch, Body, ClusterId, Credential, Digest, Height, Identity, MemberId};
 use parking_lot::RwLock;
 
-use crate::{parallelism::Pool, stages::Task, state::State};
+use crate::{parallelism::Pool, stages::Task, state::State, storage::prefetch};
 
 /// With AVX-512 IFMA, a signature costs about as much as hashing this many requests for one.
 const SIGNATURE_REQUESTS: usize = 16;
@@ -66,12 +66,12 @@ impl Signers {
     pub(crate) fn prepare_tables(&self, pool: &Pool) {
         if pool.has_threads() {
             let keys = Vec::from_iter(self.known.read().values().map(|signer| signer.key));
-            pool.spawn(|| Verifier::shared().prepare(keys));
+            pool.spawn(Height(0), || Verifier::shared().prepare(keys));
         }
     }
 
     /// Cuts a block's checks into pieces, and offers them to the pool. It waits for nothing.
-    pub(crate) fn begin(&self, body: &Arc<Body>, pool: &Pool) -> PendingChecks {
+    pub(crate) fn begin(&self, body: &Arc<Body>, height: Height, pool: &Pool) -> PendingChecks {
         if self.presumes_valid {
             return PendingChecks::default();
         }
@@ -81,7 +81,7 @@ impl Signers {
             let (signers, body) = (self.clone(), body.clone());
             let task = Task::new(move || signers.check(&body.batches[piece]));
             if is_shared {
-                task.offer(pool);
+                task.offer(pool, height);
             }
             task
         };
@@ -150,6 +150,11 @@ fn pieces(batches: &[Batch], threads: usize) -> Vec<Range<usize>> {
 impl Verdicts<'_> {
     pub(crate) fn cluster(&self) -> ClusterId {
         self.signers.cluster
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, nth: usize) {
+        self.guessed.get(nth).inspect(|verdict| prefetch(*verdict));
     }
 
     /// Whether the block's `nth` batch bears the signature of the key that has this credential.

@@ -194,6 +194,20 @@ fn under_loss_parity_leaves_the_stream_idle_until_the_loss_is_forgotten() {
 }
 
 #[test]
+fn one_replica_that_loses_packets_puts_no_parity_on_the_path_between_the_others() {
+    for (cuts, has_parity) in [([(2, 0), (2, 1), (0, 2), (1, 2)], false), ([(1, 0); 4], true)] {
+        let mut network = Network::new(0, 0.0, GIGABIT);
+        for cut in cuts.into_iter().map(Some).chain([None]) {
+            network.run(100, |_| {});
+            network.cut = cut;
+        }
+        let (stream, _) = network.cost_of(2000);
+        assert!(network.transports.iter().take(2).all(|it| it.is_redundant(network.now)));
+        assert_eq!(stream < 0.01, has_parity, "{stream}");
+    }
+}
+
+#[test]
 fn parity_shrinks_on_a_full_uplink_and_datagrams_give_way_to_a_full_path() {
     let (stream, datagrams) = Network::new(0, 0.01, 3_000_000).cost_of(2000);
     assert!(stream < 0.01 && (1.0..1.39).contains(&datagrams), "{stream} {datagrams}");

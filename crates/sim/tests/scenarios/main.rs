@@ -16,6 +16,7 @@ mod overload;
 mod seed;
 mod spread;
 mod stragglers;
+mod thin_link;
 
 use std::time::Duration;
 
