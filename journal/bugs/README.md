@@ -795,6 +795,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
 | [A stream stayed charged for its largest message](server/stream-is-charged-for-an-old-message.md) | fixed |
 | [K60: Withdrawals and settlements used a currency up for good](server/supply-is-used-up.md) | fixed |
+| [The table of open offers moves under overload](server/table-of-offers-moves-under-overload.md) | fixed |
 | [Each pause in the input made the kernel walk every member's socket](server/the-beat-walked-every-socket.md) | fixed |
 
 ## Storage
@@ -858,6 +859,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The outside check called a batch reordered when one request had been decided before](tests/rival-that-is-a-copy.md) | fixed |
 | [The case of a slow uplink needs its whole load in the first five seconds](tests/slow-uplink-case-needs-its-load-at-once.md) | fixed |
 | [A test read the status twice, and expected the same answer](tests/status-read-twice.md) | fixed |
+| [The time table fails on a straggler](tests/time-table-fails-on-a-straggler.md) | fixed |
 
 ## Upgrades
 

@@ -8,7 +8,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 
 | Decision | What was chosen |
 |---|---|
-| [A block's way through a replica's threads](a-blocks-way.md) | The applying thread keeps its core, finds its blocks prepared and its pages faulted in, and no longer keeps a list of offers for each payer. |
+| [A block's way through a replica's threads](a-blocks-way.md) | The applying thread keeps its core, finds its blocks prepared and its pages faulted in, and no longer keeps a list of offers for each payer. The ledger alone then executes two million signed operations a second on eight contended cores, where it executed 0.8. Inside a replica on shared hosts it has about a million, where it had 0.7. |
 | [A gateway in a crowd](a-gateway-in-a-crowd.md) | Lanes and the resolver give a backlog half of their time, news of a lost replica goes first to the members that used it, and the backoff holds only a margin above the value at which its queue began. |
 | [A million offers and acceptances a second](a-million-offers.md) | Feeds are read from blocks that are grouped by member, in turns and in columns. A spent budget drops the oldest filter of ids, and `since` bounds the search. |
 | [One admission layer](admission.md) | One record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused. |
@@ -78,7 +78,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Bounding the times of a leader that lies](lying-leader.md) | While a majority of the clocks agree, voters refuse blocks whose date or elapsed time has run over 90 s ahead of them, and no peer's report counts for more than they allow. |
 | [A majority of witnesses](majority-of-witnesses.md) | A replica believes a rebooted peer's reading of its clock, and takes a new boot date, only once a majority has borne that clock out. The boot date allows for drift, but not for time spent in doubt. |
-| [What sets the pace under overload](majority-pace.md) | Which of the leader's bounds binds under the national load, and what was changed. |
+| [What sets the pace under overload](majority-pace.md) | A majority and one spare set the pace, and any slower replica pulls blocks at its own. A broad load gets blocks of up to 12 ms, and late syncs no longer cut the load that was being carried. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
 | [Lanes, groups of signatures, and a framer beside `h2`](member-lanes.md) | Each member's connection keeps to one thread, signatures are checked in groups, and most messages of `Submit` and `Feed` bypass `h2`, which still keeps the send windows. |
 | [Limits of each member's own](member-limits.md) | No shared pools; spans of clients are retired; every gateway charges every final block to a token bucket. |
@@ -117,7 +117,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Spending the near sites' spare time, and what still binds](spare-time.md) | Near gateways batch more under heavy load, a sweep looks twice, and votes are checked from tables. A step to a million a second then had a p99 of 148 to 149 ms on a calm, warm machine, against 153 to 155. The peak's three targets, the file's, the flood's and four million a second are still missed. |
 | [Speed under loss, failover and catch-up](speed-under-faults.md) | QUIC packed small datagrams together, which made single losses look like outages, so each now has its own packet. A follower's backlog is paced, and no longer slows new blocks. The election is unchanged. |
 | [Spreading batches past the leader's link](spreading.md) | A busy gateway sends the followers copies of what it forwards, named by their hash, and appends leave those bytes out. Other followers carry what its link cannot. Logs hold whole blocks. |
-| [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. |
 | [Failing over in two hops](succession.md) | Pre-votes and votes are sent unasked. Votes that can be taken back were faster, and lost. |
 | [TCP between replicas](tcp.md) | A new leader's links are cold, and CUBIC cannot bear loss. So windows are opened in advance, and BBR is renewed before it pauses. |
 | [One machine with a thin link](thin-links.md) | A replica whose peers single it out, while its link carries less than it did, stops serving and leading. Under overload a slow leader stays. A short queue no longer throttles a gateway, and parity goes only on the paths that lose packets. |
@@ -165,6 +164,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. It was partly replaced by [key tables](key-tables.md), which changed the verifier and its costs. |
 | [Snapshots: when, how fast, and from whom](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. It was partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often, and by [the disk's budget](disk-budget.md), which sets how fast. |
 | [The state digest, and how the final state is read beneath speculation](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. It was partly replaced by [keyed sums](keyed-sums.md). |
+| [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. It was partly replaced by [a block's way](a-blocks-way.md), which prepares a block as soon as it is queued. |
 | [Ten thousand members on one replica](ten-thousand-members.md) | Members evicted each other because files were reserved for strangers, and a crowd behind one address evicted its own handshakes. Both are fixed, and members get a pool of threads only while they need it. It was partly replaced by [lanes](member-lanes.md). |
 | [Who waits for whom inside a replica](threads.md) | A plain thread for the protocol, apart from its sockets, with locked queues in place of channels. It was partly replaced by [senders that write to their own sockets](../measurements/tail.md), and by [running small blocks to completion](data-path.md). |
 | [One judgement of the leader](unfit-leaders.md) | Gateways report where their work waits, and a leader makes way when most wait too long and another could do better. That replaces six timers. A replica that has lost the lead waits three times as long each time. It was partly replaced by [thin links](thin-links.md). |

@@ -4,7 +4,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 
 <!-- `check/docs --write` generates the rest of this page. -->
 
-- [An old ledger with a disk for each replica](a-disk-for-each-replica.md). The daily peak with five days of payment ids, on a model of an ordinary cloud disk for each of seven replicas, before and after the budget for background work.
+- [An old ledger with a disk for each replica](a-disk-for-each-replica.md). The daily peak with five days of payment ids, on a model of an ordinary cloud disk for each replica, before and after the budget for background work. The disks now have room to spare, but no machine was quiet enough to show 140 ms.
 - [A million a second, and half the CPU at peak](a-million-a-second.md). Against `bf15cd4`, commit `24aea219` halved a replica's CPU time at peak, and cut the p99 of a step to a million a second from about 12 s to 168 ms. It met four of the fifteen targets that were timed, and two latencies are worse than on `67a57eef`.
 - [The attacks](attacks.md). 28 attackers in processes of their own, and what each did before and after the defences.
 - [The baseline](baseline.md). The first commit that did the whole job, against which later work is measured.
