@@ -309,6 +309,8 @@ impl Replica {
         let is_due = self.owed > 0 && (!self.is_usable() || is_outrun);
         if is_due {
             (self.owed, self.pinged_at, self.is_probing) = (0, Some(now), false);
+            // The new stream has been granted nothing yet, and a slow replica may be chosen again at once.
+            self.credit = 1;
         }
         is_due
     }

@@ -752,3 +752,13 @@ fn the_clients_of_a_crowd_keep_one_gateway_and_scatter_over_the_spares_that_are_
         assert!(shares.iter().zip(&heirs).all(|(share, it)| share.contains(it)), "{heirs:?}");
     }
 }
+
+#[test]
+fn a_reopened_stream_has_none_of_the_old_ones_credit() {
+    let now = Instant::now();
+    let mut replica = Replica::new(now);
+    (replica.credit, replica.is_slow) = (1000, true);
+    replica.sent(now);
+    assert!(replica.abandon_if_unfit(now, true));
+    assert_eq!(replica.credit, 1);
+}
