@@ -99,14 +99,18 @@ impl LinkCapacity {
         self.estimate(self.believed.map(|(rate, at)| (rate.max(least), at)), now)
     }
 
+    pub(crate) fn most(&self) -> u64 {
+        self.most as u64
+    }
+
     pub(crate) fn on_delivered(&mut self, bytes: u64, now: Duration) {
         self.delivering.add(bytes, now);
         self.sustained.add(bytes, now);
     }
 
-    /// Whether the links now deliver less than they have been proven to carry.
-    pub(crate) fn delivers_less(&self, now: Duration) -> bool {
-        (self.delivering.get(now) as f64) < USUAL_PART_MIN * self.proven(now)
+    /// What the links deliver now, and the least that the load which they have been proven to carry takes.
+    pub(crate) fn delivery(&self, now: Duration) -> (u64, u64) {
+        (self.delivering.get(now), (USUAL_PART_MIN * self.proven(now)) as u64)
     }
 
     fn proven(&self, now: Duration) -> f64 {

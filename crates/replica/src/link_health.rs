@@ -23,6 +23,8 @@ const MARK_DELAY_MIN: Duration = Duration::from_millis(120);
 const CONFIRMED_AFTER: Duration = Duration::from_millis(300);
 /// TCP empties the queue whenever it backs off, and so do members that leave. So the verdict stands for this long.
 const HELD_FOR: Duration = Duration::from_secs(2);
+/// If the link is still thin when members return within this time, it is held to what it carried before.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 /// The blocks that a peer has pulled may fill the link for this long. No mark counts them.
 const PULL_LASTS_FOR: Duration = Duration::from_millis(500);
 
@@ -31,6 +33,8 @@ pub(crate) struct LinkHealth {
     /// For how long the link has been at fault, less the time since in which it was not.
     at_fault_for: Duration,
     thin_until: Duration,
+    /// The bytes a second that the link used to deliver, before it was found thin.
+    usual_rate: u64,
     pulled_until: Duration,
 }
 
@@ -44,8 +48,14 @@ impl LinkHealth {
         is_excused: bool,
         cx: &Context<'_>,
     ) {
-        let carries_less =
-            cx.now >= self.pulled_until && (lacks_blocks || cx.uplink.delivers_less(cx.now));
+        let (rate, proven) = cx.uplink.delivery(cx.now);
+        let earlier = if cx.now < self.thin_until + RELAPSE_WITHIN { self.usual_rate } else { 0 };
+        let usual_rate = proven.max(earlier).min(cx.uplink.capacity_max());
+        // A gateway that still paces itself to the thin link would hold back the members who return.
+        if self.is_thin(cx.now) && cx.uplink.capacity(cx.now) < self.usual_rate {
+            self.thin_until = cx.now + HELD_FOR;
+        }
+        let carries_less = cx.now >= self.pulled_until && (lacks_blocks || rate < usual_rate);
         if is_excused || !carries_less || !is_singled_out(cx) {
             self.at_fault_for = self.at_fault_for.saturating_sub(elapsed);
             return;
@@ -54,7 +64,7 @@ impl LinkHealth {
         if self.at_fault_for >= CONFIRMED_AFTER
             || are_nearly_all(all_queued(cx).len(), cx.peers.reach(cx.now).len())
         {
-            self.thin_until = cx.now + HELD_FOR;
+            (self.thin_until, self.usual_rate) = (cx.now + HELD_FOR, usual_rate);
         }
     }
 

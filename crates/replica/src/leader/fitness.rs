@@ -12,7 +12,7 @@
 //!
 //! One gateway is no majority, and a member can lengthen only the queue. Some faults of all replicas still look
 //! like a fault of the leader, so one that has done no better than its predecessors gets three times as long
-//! for each of them.
+//! for each of them, or only once if its own link is narrow.
 
 use std::time::Duration;
 
@@ -82,7 +82,8 @@ impl Fitness {
             true => self.sound_for + elapsed,
             false => Duration::ZERO,
         };
-        let predecessors = if is_proven { 0 } else { health.exits.unfit().min(TRIPLINGS_MAX) };
+        let triplings_max = if has_narrow_link(cx) { 1 } else { TRIPLINGS_MAX };
+        let predecessors = if is_proven { 0 } else { health.exits.unfit().min(triplings_max) };
         let is_plain = predecessors == 0 && health.link.is_confirmed_thin() && are_most_late(cx);
         is_plain || self.at_fault_for >= UNFIT_AFTER * 3u32.pow(predecessors as u32)
     }
@@ -139,6 +140,15 @@ impl Fitness {
                     it.link.rate / LINK_ADVANTAGE
                 }))
     }
+}
+
+/// Whether the leader's link has lately been full, and half of its peers' promise far more. Its
+/// predecessors' failures then do not show that all replicas share the fault.
+fn has_narrow_link(cx: &Context<'_>) -> bool {
+    let Some(own) = cx.uplink.full_at(cx.now) else { return false };
+    let links = || cx.peers.live(cx.now).map(|(_, it)| it.link);
+    let wider = links().filter(|it| it.full_at.unwrap_or(it.rate) / LINK_ADVANTAGE > own);
+    2 * wider.count() >= links().count().max(1)
 }
 
 /// Whether blocks still become final, and half of the followers' links have filled without beating the leader's.
