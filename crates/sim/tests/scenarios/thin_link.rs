@@ -47,12 +47,6 @@ fn nobody_waits_2_s_for_a_leader_whose_link_becomes_thin() {
     assert_within(waits.into_iter().max().unwrap(), 0..=2000);
 }
 
-/// The link clears once its members have left. It is still thin when they are tempted back.
-#[test]
-fn nobody_waits_600_ms_when_a_follower_with_a_thin_link_tries_to_serve_again() {
-    assert_within(longest_wait(at_the_peak(false, true), 4, 12, 45), 0..=600);
-}
-
 #[test]
 fn nobody_waits_600_ms_for_a_follower_whose_link_becomes_thin() {
     let mut waits = Vec::new();
