@@ -99,3 +99,7 @@ At the daily peak, all seven lost power at 7 s and were started at 27 s. Every r
 | Replicas that the drain pushed into catching up | 3 | 2, until 7 and 11 s after it |
 
 The figures of 0.4.0 are from an earlier day, on other hosts.
+
+## After
+
+The question: with all the work on speed together, as shipped, what is the p99 at 700,000 a second, what is carried at a million and at two million, and where does the time go?
