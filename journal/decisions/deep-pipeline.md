@@ -1,6 +1,6 @@
 # A deeper pipeline on busy cores
 
-**Status:** current.
+**Status:** partly replaced by [the pace under overload](majority-pace.md), whose depth does not follow CPU time.
 
 **Summary:** The leader takes its executor's capacity from CPU time, lets a broad load fill the pipeline twice as deep, and serves a brief queue in order. Before, its rate fell until a block passed the executor in 12 ms, with cores idle.
 

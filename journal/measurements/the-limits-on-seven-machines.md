@@ -103,3 +103,81 @@ The figures of 0.4.0 are from an earlier day, on other hosts.
 ## After
 
 The question: with all the work on speed together, as shipped, what is the p99 at 700,000 a second, what is carried at a million and at two million, and where does the time go?
+
+This is one run of `2caee471`, with 4 cores for each site's members. It offered 200,000 a second until 3 s, 700,000 until 26 s, a million until 36 s, and two million until 42 s. The start was not run beside it.
+Sites 1, 2, 3 and 6 had all their answers, and none was wrong. The checks of the other three had not ended when the machines were given back. Rates are those of the log, and so include repeats.
+
+**No target was met.** That build also sent a follower into catch-up at its first backlog, [which was then taken back](../decisions/majority-pace.md#what-failed-and-wrong-guesses). It did so nine times here, eight of them within 10 blocks of the others, so the figures from 12 s on are partly that defect's.
+
+| Offered | Ordered | Median p99 of 100 ms, over those four sites | Leader | Not serving |
+|--:|--:|--:|---|---|
+| 200,000 | all | 134 to 168 | 3 | |
+| 700,000, from 6 to 12 s | all | 195 to 306 | 3 | |
+| 700,000, from 12 to 24 s | 620,000 to 700,000 | 448 to 2,613 | 3 | 0 and 1, and then 2 |
+| 1,000,000 | 575,000 to 800,000 | seconds | 3 | 0, 1, 2 |
+| 2,000,000 | 500,000 to 660,000 | seconds | 3 | 0, 1, 2 |
+| The backlog, until 60 s | 530,000 to 630,000 | | 3 | |
+
+The lead stayed in place through the overload, and first moved at 65 s. The longest wait was 43 s.
+
+| Site | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Stolen cores: mean | 1.6 | 0.8 | 0.7 | 0.1 | 0.2 | 0.4 | 0.3 |
+| Stolen cores: worst second | 2.8 | 1.2 | 1.2 | 0.3 | 0.4 | 0.7 | 0.5 |
+| The probe's p99 | | 147 | 134 | 82 | | | 213 |
+
+At the farthest site the bare probe alone took 213 of the 230 ms that are the target.
+
+### Where the time goes at 700,000, from 14 s
+
+Replicas 0 and 1 were the last because they were catching up.
+
+1 of 7 replicas cast no vote. Their clocks are taken as true.
+Replica 3 led, and cut 295 blocks. Cells with two figures are the median / p99, in ms.
+A step that had not ended 2 s after the watch counts as inf.
+
+From the cut until a replica:
+
+|  | Half of them | All but one | The last | The network's limits |
+|---|--:|--:|--:|--:|
+| has the block | 37.9 / 72.0 | 110.5 / 1223.4 | 1260.4 / inf | 27 / 30 / 37 |
+| has executed it | 72.7 / 142.3 | 602.7 / 1241.0 | 1281.4 / inf | 27 / 30 / 37 |
+| has voted | 79.1 / 167.8 | 2367.1 / 4256.3 | inf / inf | 27 / 30 / 37 |
+| knows that it is final | 124.7 / 226.4 | 603.0 / 1241.2 | 1281.8 / inf | 62 / 66 / 79 |
+
+A batch's wait, and what each step adds to the network's limit:
+
+| Replica | Limit | Batch at its gateway | To the cut | Block's way | Execute | Then to vote | A write and sync | Votes' way | Cut to final | Answer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 83.2 | 265.4 / 1381.8 | 37.5 / 233.8 | 731.8 / 1286.7 | 77.2 / 610.1 | 1369.1 / 3228.2 | 6.8 / 68.9 | 5.3 / 267.2 | 957.1 / 1284.4 | 2.2 / 12.0 |
+| 2 | 86.4 | 216.5 / 1059.6 | 61.8 / 162.7 | 11.8 / 60.1 | 36.8 / 147.3 | 8.7 / 66.5 | 6.5 / 34.3 | 7.7 / 39.1 | 50.0 / 158.5 | 3.9 / 1121.1 |
+| 3 | 54.0 | 168.8 / 1111.2 | 38.0 / 203.2 | 0.0 / 0.0 | 21.0 / 67.2 | 3.9 / 40.4 | 3.1 / 23.2 | 6.4 / 63.3 | 67.5 / 172.4 | 3.6 / 1183.9 |
+| 4 | 93.2 | 188.1 / 287.7 | 23.0 / 146.8 | 4.2 / 42.0 | 12.6 / 43.0 | 1.1 / 5.8 | 1.5 / 6.6 | 2.9 / 26.8 | 50.4 / 140.8 | 1.6 / 4.2 |
+| 5 | 87.7 | 195.0 / 607.7 | 28.5 / 141.9 | 6.9 / 35.7 | 18.9 / 53.3 | 2.6 / 18.8 | 3.7 / 22.5 | 4.8 / 32.5 | 66.1 / 169.4 | 1.9 / 646.9 |
+| 6 | 115.8 | 209.6 / 305.7 | 36.1 / 143.5 | 8.6 / 40.3 | 34.8 / 99.3 | 3.9 / 104.7 | 3.7 / 21.2 | 5.4 / 33.2 | 40.8 / 89.3 | 3.6 / 15.7 |
+
+In cores. A thread that does none of these waits for a message or a timer:
+
+| Threads | Computing | In the kernel | Waiting for a core | Waiting for the disk |
+|---|--:|--:|--:|--:|
+| a replica: all | 2.97 | 0.93 | 4.47 | 0.07 |
+| a replica: clients | 0.57 | 0.22 | 1.33 | 0.00 |
+| a replica: stage | 0.56 | 0.05 | 0.79 | 0.00 |
+| a replica: archive | 0.39 | 0.20 | 0.23 | 0.01 |
+| a replica: execution | 0.52 | 0.06 | 0.10 | 0.00 |
+| a replica: replica | 0.25 | 0.05 | 0.29 | 0.00 |
+| a replica: feeds | 0.24 | 0.02 | 0.18 | 0.00 |
+| a replica: chores | 0.14 | 0.07 | 0.55 | 0.00 |
+| a replica: peers | 0.08 | 0.07 | 0.26 | 0.00 |
+| a replica: resolver | 0.10 | 0.03 | 0.10 | 0.00 |
+| a replica: log | 0.02 | 0.08 | 0.12 | 0.05 |
+| a replica: reads | 0.06 | 0.01 | 0.36 | 0.00 |
+| a replica: prefault | 0.00 | 0.05 | 0.03 | 0.00 |
+| a replica: admin | 0.02 | 0.02 | 0.04 | 0.00 |
+| a replica: snapshots | 0.01 | 0.01 | 0.03 | 0.01 |
+| a replica: prober | 0.00 | 0.00 | 0.03 | 0.00 |
+
+The replicas ran on 2.77, 3.25, 4.78, 4.73, 3.31, 4.13, 4.36 cores.
+Their execution threads ran + waited for a core: 0.48 + 0.06, 0.45 + 0.07, 0.66 + 0.16, 0.61 + 0.17, 0.57 + 0.04, 0.58 + 0.14, 0.74 + 0.09.
+Idle cores of each machine: 2.7, 2.8, 1.0, 1.3, 3.2, 2.1, 1.9.
+Stolen cores of each machine: 1.7, 0.8, 0.8, 0.1, 0.2, 0.5, 0.4.
