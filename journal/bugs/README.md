@@ -489,6 +489,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [A follower that began to catch up with a backlog pulled the same blocks again and again](recovery/a-catch-up-pulls-the-same-blocks-again.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
 | [In the simulator, an accused voter that has missed an epoch never comes back](recovery/accused-voter-misses-an-epoch.md) | open |
 | [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |

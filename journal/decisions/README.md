@@ -37,7 +37,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A cheaper way through the replica](data-path.md) | Blocks of 4 ms, small blocks run to completion, coalesced votes and a beat for members' sockets take a follower from 1.31 cores to 0.74 at peak, for about 2 ms of p99. The targets of 0.6 cores and 123 ms were missed. |
 | [Dates after a restore, and clocks without witnesses](dates-and-lone-clocks.md) | No command confirms a date by its own clock. Clocks that say a date before the ledger's creation cannot refuse its first block. |
 | [The deadline of an offer](deadlines-of-offers.md) | From rules 5 on an offer may name a date at which it can no longer be made or answered. Its lifetime still decides when it expires. |
-| [A deeper pipeline on busy cores](deep-pipeline.md) | The leader takes its executor's capacity from CPU time, lets a broad load fill the pipeline twice as deep, and serves a brief queue in order. Before, its rate fell until a block passed the executor in 12 ms, with cores idle. |
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Details for the payee](details.md) | Details are an opaque wrapper in the payment's block. Their hash goes into the request's stamp and seal, so no salt is sent or stored, and a receipt keeps the form that release 0.3.0 verifies. |
 | [The directory, and presence](directory.md) | A member's row has a BIC and two flags, and a payment that a flag stops is refused as `unknown_payee`. Replicas notice a silent payee from final events alone, and the cluster's health does not change for it. |
@@ -78,7 +77,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Bounding the times of a leader that lies](lying-leader.md) | While a majority of the clocks agree, voters refuse blocks whose date or elapsed time has run over 90 s ahead of them, and no peer's report counts for more than they allow. |
 | [A majority of witnesses](majority-of-witnesses.md) | A replica believes a rebooted peer's reading of its clock, and takes a new boot date, only once a majority has borne that clock out. The boot date allows for drift, but not for time spent in doubt. |
-| [What sets the pace under overload](majority-pace.md) | A majority and one spare set the pace, and any slower replica pulls blocks at its own. A broad load gets blocks of up to 12 ms, and late syncs no longer cut the load that was being carried. |
+| [What sets the pace under overload](majority-pace.md) | A majority and one spare set the pace, a broad load gets blocks of up to 12 ms, and late syncs no longer cut the load that was being carried. That carried 13% more on seven machines. A million a second is still not carried. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
 | [Lanes, groups of signatures, and a framer beside `h2`](member-lanes.md) | Each member's connection keeps to one thread, signatures are checked in groups, and most messages of `Submit` and `Feed` bypass `h2`, which still keeps the send windows. |
 | [Limits of each member's own](member-limits.md) | No shared pools; spans of clients are retired; every gateway charges every final block to a token bucket. |
@@ -142,6 +141,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A client protocol that a bank can implement](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. It was partly replaced by [a required core](contract.md), which makes most of the rules optional. |
 | [Copying history from several peers](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. It was partly replaced by [one-floor](one-floor.md). |
 | [A crowd under overload](crowds.md) | The send interval follows the queue up to 500 ms, a crowded gateway announces longer pauses between keep-alives, and near gateways spend their spare time on fewer signatures. It was partly replaced by [one send interval](send-interval.md), which has another backoff. |
+| [A deeper pipeline on busy cores](deep-pipeline.md) | The leader takes its executor's capacity from CPU time, lets a broad load fill the pipeline twice as deep, and serves a brief queue in order. Before, its rate fell until a block passed the executor in 12 ms, with cores idle. It was partly replaced by [the pace under overload](majority-pace.md), whose depth does not follow CPU time. |
 | [One rule of doubt for restored machines](doubt.md) | A replica counts in nothing while a peer's reading shows that it has lost time, and counts no peer that lacks such a reading until a witness or the wall clocks bear it out. Peers also keep the heartbeats and the vote that would expose it. It was partly replaced by [a majority of witnesses](majority-of-witnesses.md). |
 | [Execution and its roofline](execution-roofline.md) | With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly. It was partly replaced by [executing the national load](lean-execution.md), which changed the prefetching and brought a direct decoder back. |
 | [Which executor](executors.md) | One thread applies the rules in order while others decode and hash. It beat optimistic and scheduled execution. It was partly replaced by [the streaming executor](streaming-executor.md). One thread still applies the rules in order. |

@@ -14,6 +14,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 - [The fixes of 0.4.0 and the lean benchmark, against 0.3.0](fixes-and-the-lean-benchmark.md). The release build is nearly halved and the peak is as before. Signed offers on capped links, and a step to a million, measured slower, which was [the load generator's fault](../decisions/lean-benchmark.md#too-few-lanes).
 - [Half an hour with an archiver, a rising floor and faults](half-an-hour-with-an-archiver.md). Seven replicas answered 27.8 million operations rightly through 19 faults, with flat memory, log and history. Snapshots and their open files grew for the whole run, and stop only when the table of ids has wrapped. Latency is not shown to be flat, since the machine was overloaded.
 - [The national load at full size, on one machine](national-at-full-size.md). With 250 million accounts every answer is right, but one disk holds four replicas to 495,000 operations a second, and the p99 is a minute. Before a change to the schedule of snapshots, the run filled that disk. With 10 million accounts and no disk, 200,000 a second hold 150 ms.
+- [Faults of one machine, on seven machines](one-machine-fails-on-seven.md). The faults that had cost over 600 ms at the daily peak, repeated after the work on thin links, spares and catching up.
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
 - [Recovery after a stall](recovery-after-a-stall.md). At `5962698b`, no wait of over 600 ms remains 14 s after an outage of all seven replicas at the daily peak. Steady load costs what it did in 0.4.0.
 - [The figures of release 0.2.0](release-0-2.md). That release's figures and plots with every run, beside release 0.1.0 and the first baseline, and where each other target stands.

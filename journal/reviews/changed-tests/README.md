@@ -9,6 +9,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 <!-- `check/docs --write` generates the rest of this page. -->
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
+- [Tests changed when a majority came to set the pace](a-majority-sets-the-pace.md).
 - [A repeat's earlier place within a batch](a-repeat-within-a-batch.md).
 - [Lists that an answer leaves out, in Java](absent-lists-in-java.md). The check that a generated client keeps all of every answer now lets `notices` and `closes` come back as empty lists where the answer had neither. An independent check found it as strict as before.
 - [Tests changed for instructions from before a recovery](after-a-recovery.md).
@@ -23,6 +24,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for copies of files, lost details and early dates](copies-and-late-instructions.md).
 - [Tests that demanded four copies](copies-become-parity.md).
 - [`--cut` without `--revoked`](cut-without-revoked.md).
+- [Tests that followed deadlines, new fields and fixed bugs](deadlines-and-plumbing.md).
 - [A trace's offers may have details](details-in-traces.md).
 - [The doctor of a search by id](doctor-of-found-payments.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
