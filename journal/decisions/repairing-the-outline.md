@@ -46,6 +46,8 @@ No format has changed. Release 0.4.0 reads the new outline, and makes it again i
 The first plan was a hedged read alone. But the indexer's listings wait for every copy, and a pass makes at least six of them, so a new observer beside a hung copy would have served nothing for minutes. Giving up on the slower listing would hide a slow copy that alone has a pack.
 So each copy is probed before a pass, with a timeout of 2 s and twice its last answer's time. A late answer counts for the next pass, so a slow copy is used. One that hangs holds one thread.
 
+The first version took the archive's start from the copies that answered. A tester named two archives, of which the older was silent at the observer's first start, and its payments were then too old for good (`first_start_beside_a_silent_copy_calls_archived_payments_too_old.py`). The start now counts only when every copy answers and none is empty. Until then the blocks below are a gap, and reads that need them are retryable.
+
 ## Who may say too old
 
 | Option | Why not |
@@ -58,9 +60,10 @@ An observer of 0.4.0 does not say so, and counts as one of all. Where no observe
 
 The rule must not reach a payment's way. A check of aliases looks up a new id, which is always *too old* to look up once the floor has risen, so a dead observer would have stalled payments. Those lookups, and the connector's, take the first answer as before.
 A search by id that finds the payment itself is whole, since all else about it comes later. So a recent payment can be looked up and returned while every observer is down.
+The first version took any entry with the id for the payment. A tester showed that this may be an offer's acceptance, or a return under its payment's UETR, and the archived payment was then too old again. A member may also pass a payment on under its UETR. So neither kind counts now, and a member's own request counts only if the search names its payer (`archived_payment_is_too_old_beside_a_later_entry_of_its_id.py`).
 
 ## What is left
 
 - A search with no payer reads one false block for each 268 million ids, which takes about 20 s from a bucket at the full size. An observer now gets the client's growing grace once no voter can answer, but that needs a deadline of a minute. It has not been run at that size.
-- A search of more than one page cannot cross a lost block, and needs a `since` above it.
+- A search of more than one page [cannot cross a lost block](../bugs/retention/search-cannot-pass-a-lost-pack.md).
 - A file of the outline that cannot be read at all, as on a bad sector, keeps it from opening after a restart. The log names the file, and deleting that one is enough.

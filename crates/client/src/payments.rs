@@ -8,7 +8,8 @@ use kestrel_types::{
 };
 
 use crate::{
-    Client, Decision, Error, FeedEntry, FeedEvent, FeedNotice, Freshness, Recorded, Since, Subject,
+    Client, Credit, Decision, Error, FeedEntry, FeedEvent, FeedNotice, Freshness, Recorded, Sent,
+    Since, Subject,
     call::{Round, ledger},
     feed,
     observers::Reach,
@@ -86,9 +87,20 @@ impl PaymentSearch {
         let (Some(id), Ok(found)) = (id, FoundPayments::from_wire(page.clone())) else {
             return true;
         };
-        let is_it = |FeedEntry { sent, received, .. }: &FeedEntry| {
-            sent.as_ref().is_some_and(|it| it.request.operation.payment_id() == Some(id))
-                || received.iter().any(|it| it.payment_id == Some(id))
+        // A return or a notice may have its payment's id, and so may a payment that the member passes on.
+        let is_sent = |it: &Sent| {
+            let operation = &it.request.operation;
+            self.0.payer.is_some()
+                && operation.payment_id() == Some(id)
+                && operation.earlier_payment().is_none_or(|(_, about)| about != id)
+        };
+        let is_paid = |it: &Credit| {
+            it.payment_id == Some(id) && it.returns.is_none_or(|of| of.payment_id != id)
+        };
+        // The credit at an event is an acceptance, which follows its offer.
+        let is_it = |FeedEntry { place, sent, received, .. }: &FeedEntry| {
+            sent.as_ref().is_some_and(is_sent)
+                || received.iter().any(is_paid) && found.events.iter().all(|it| it.place != *place)
         };
         let is_offer = |it: &FeedEvent| matches!(it.event.kind, EventKind::Offered { .. });
         !found.entries.iter().any(is_it) && !found.events.iter().any(is_offer)

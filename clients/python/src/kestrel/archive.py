@@ -40,10 +40,24 @@ def stops_short(request: Any, response: Any) -> bool:
         return False
     if not isinstance(response, ledger_pb2.FindPaymentsResponse) or not request.payment_id:
         return True
-    ids = [it.payment_id for entry in response.entries for it in entry.received]
-    ids += [entry.sent.request.payment_id for entry in response.entries]
-    has_offer = any(it.event.kind == operation_pb2.EVENT_KIND_OFFERED for it in response.events)
-    return not has_offer and str(uuid.UUID(request.payment_id)) not in ids
+    if any(it.event.kind == operation_pb2.EVENT_KIND_OFFERED for it in response.events):
+        return False
+    id, ends = str(uuid.UUID(request.payment_id)), {(it.height, it.index) for it in response.events}
+    for entry in response.entries:
+        # A return or a notice may have its payment's id, and so may a payment that is passed on.
+        sent = entry.sent.request
+        if request.HasField("payer") and sent.payment_id == id and _about(sent) != id:
+            return False
+        # The credit at an event is an acceptance, which follows its offer.
+        is_paid = any(it.payment_id == id != it.returns.payment_id for it in entry.received)
+        if is_paid and (entry.height, entry.index) not in ends:
+            return False
+    return True
+
+
+def _about(sent: operation_pb2.Request) -> str:
+    """The id of the payment that a return or a notice names."""
+    return sent.return_payment.payment_id or sent.notify.payment_id
 
 
 @dataclass

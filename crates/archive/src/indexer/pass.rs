@@ -87,14 +87,23 @@ impl<'a> Pass<'a> {
             _ => {
                 let mut snapshots = archive.snapshots_below(END);
                 let earlier = snapshots.find(|it| !it.as_ref().is_ok_and(|it| it.time >= earliest));
-                let earlier = earlier.transpose()?.map_or(Height(1), |it| it.height);
-                match reader.newest() {
-                    Height(0) => earlier.max(archive.first()?.context("it holds no block yet")?),
-                    _ => earlier,
-                }
+                earlier.transpose()?.map_or(Height(1), |it| it.height)
             }
         };
+        let first = self.archives_start()?.map_or(first, |it| it.max(first));
         Ok(self.outline.begin_at(first).map_err(Unwritable)?)
+    }
+
+    /// Where the archive begins, if the outline holds nothing below that. All below its start is too old for good, and
+    /// one copy may reach further back than the others, so this is known only if every copy answers.
+    fn archives_start(&self) -> Result<Option<Height>> {
+        let lowest = self.outline.lacking().swap_remove(0);
+        if !self.look.has_every_copy || *lowest.start() > self.outline.reader().oldest() {
+            return Ok(None);
+        }
+        let strict = Archive { may_skip: false, ..self.look.archive.clone() };
+        let start = strict.first()?.context("it holds no block yet")?;
+        Ok(Some(start).filter(|it| it.previous() <= *lowest.end()))
     }
 
     /// Adds those of these blocks that the archive has, and notes which it has lost.

@@ -20,8 +20,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The copies that the settings name.
 pub(super) struct Locations(Vec<Probed>);
 
-/// A copy that has answered, and how long that took.
-type Answer = Result<(Location, Duration)>;
+/// A copy that has answered, whether it holds an archive, and how long that took.
+type Answer = Result<(Location, bool, Duration)>;
 
 struct Probed {
     name: String,
@@ -36,7 +36,7 @@ struct Probed {
 pub(super) struct Look {
     /// Of the copies that answer.
     pub(super) archive: Archive,
-    /// Whether those are all.
+    /// Whether those are all, and none is empty, as a mount point is without its device.
     pub(super) has_every_copy: bool,
     pub(super) keys: Arc<ClusterKeys>,
     /// Of those copies first, and then of the others.
@@ -49,20 +49,22 @@ impl Probed {
             let (name, begun, (sender, receiver)) = (self.name.clone(), Instant::now(), bounded(1));
             // Even opening a directory can hang.
             thread::spawn(move || {
-                let location = Location::open(&name).and_then(|it| it.ping().map(|()| it));
-                _ = sender.send(location.map(|it| (it, begun.elapsed())));
+                let answer = Location::open(&name)
+                    .and_then(|it| it.ping().map(|is_archive| (it, is_archive, begun.elapsed())));
+                _ = sender.send(answer);
             });
             (begun + PROBE_TIMEOUT + 2 * self.took, receiver)
         });
     }
 
-    fn finish(&mut self) -> Result<Location> {
+    fn finish(&mut self) -> Result<(Location, bool)> {
         let (timeout, receiver) = self.probe.as_ref().expect("it has begun");
         let answer = receiver.recv_deadline(*timeout);
         self.probe.take_if(|_| !answer.as_ref().is_err_and(|it| it.is_timeout()));
-        let (location, took) = answer.map_err(|_| anyhow!("{} does not answer", self.name))??;
+        let (location, is_archive, took) =
+            answer.map_err(|_| anyhow!("{} does not answer", self.name))??;
         (self.location, self.took) = (Some(location.clone()), took);
-        Ok(location)
+        Ok((location, is_archive))
     }
 }
 
@@ -84,9 +86,16 @@ impl Locations {
     pub(super) fn look(&mut self, keys: ClusterKeys) -> Result<Look> {
         self.0.iter_mut().for_each(Probed::begin);
         let (mut answering, mut silent, mut failure) = (Vec::new(), Vec::new(), None);
+        let mut has_every_copy = true;
         for copy in &mut self.0 {
             match copy.finish() {
-                Ok(location) => answering.push(location),
+                Ok((location, is_archive)) => {
+                    if !is_archive {
+                        tracing::warn!("{location} holds no archive");
+                    }
+                    has_every_copy &= is_archive;
+                    answering.push(location);
+                }
                 Err(error) => {
                     tracing::warn!("doing without a copy of the archive: {error:#}");
                     silent.extend(copy.location.clone());
@@ -94,7 +103,7 @@ impl Locations {
                 }
             }
         }
-        let has_every_copy = failure.is_none();
+        has_every_copy &= failure.is_none();
         failure.filter(|_| answering.is_empty()).map_or(Ok(()), Err)?;
         let archive = Archive::open_to_read_any_copy(answering.clone(), keys.cluster)?
             .in_timeline(keys.timeline.clone().unwrap_or_default());

@@ -145,9 +145,11 @@ impl Location {
         Ok(bytes.into())
     }
 
-    /// Makes a small call, which shows whether the location answers.
-    pub(crate) fn ping(&self) -> Result<()> {
-        crate::RUNTIME.block_on(self.list(super::CLUSTER, Part::ALL)).map(drop)
+    /// Makes a small call, which shows that the location answers, and says whether it holds an archive.
+    pub(crate) fn ping(&self) -> Result<bool> {
+        crate::RUNTIME
+            .block_on(self.list(super::CLUSTER, Part::ALL))
+            .map(|it| !it.objects.is_empty())
     }
 
     async fn lists(&self, name: &str) -> Result<bool> {
