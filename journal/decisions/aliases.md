@@ -17,7 +17,7 @@ The connector, CSV, the commands and the libraries [derive different ids](../../
 | Look every alias up | Two ways that race both find nothing, and a file takes a read for each row |
 | **Claim each alias, and then pay** | Chosen for the connector, files, the commands and `pay_named`. It also stops an earlier release that comes second |
 | Claim for all CSV | It doubled the history that a file takes, so an existing case of a member with a small allowance never finished. CSV now looks up what its member's limits cannot afford |
-| **Claim in every library call** | Built first in Rust. An existing test that reads its own feed failed, as a member's program could. Chosen the second time, with the libraries' feeds leaving those claims out |
+| **Claim in every library call** | Built first in Rust. An existing test that reads its own feed failed, as a member's program could. Chosen the second time, with those claims left out by the libraries' feeds, and by the gateway for a reader that asks for no notices |
 | Look up in the libraries | Chosen at first. It found what an earlier release had paid, but left nothing that stopped one which came second |
 | Claim the bare hash of a text `RtrId` | That text is unique only within its payment, so it could bar another instruction. It is looked up, and a library that has the text claims |
 | **Claim the id that a return would have if that hash were its UUID** | Chosen. It is made with the payment's id, so it bars nothing else, and a command or a library that has only the hash claims it anyway |

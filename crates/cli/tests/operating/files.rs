@@ -88,7 +88,7 @@ async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<
     let created = Timestamp::now();
     fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n")?;
     kestrel_json(&cluster.dir(), &send(1))?;
-    kestrel_json(&cluster.dir(), &send(1).replace("id wages", "id bonus"))?;
+    kestrel_json(&cluster.dir(), &send(1).replace("id wages", "id bonus --again"))?;
     raise_floor(&cluster).await?;
     // A fresh copy looks new to the file system.
     fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n")?;
@@ -108,11 +108,12 @@ async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<
     for time in times {
         refusal(&format!(" --created {time}"))?;
     }
-    let new = send(1).replace("id wages", &format!("id overtime --created {}", Timestamp::now()));
+    let new =
+        send(1).replace("id wages", &format!("id overtime --again --created {}", Timestamp::now()));
     for repeats in [0, 1] {
         assert_eq!(kestrel_json(&cluster.dir(), &new)?["repeats"], repeats);
     }
-    kestrel_json(&cluster.dir(), &send(1).replace("id wages", "id arrears --late"))?;
+    kestrel_json(&cluster.dir(), &send(1).replace("id wages", "id arrears --again --late"))?;
     assert_eq!(received(&cluster, ReplicaId(0)).await?, 400);
 
     // The new rows are looked up in a history that is not whole.

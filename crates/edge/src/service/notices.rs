@@ -2,12 +2,18 @@
 
 use kestrel_api::pb;
 use kestrel_store::history::{Feed, FeedEvent};
-use kestrel_types::{EventKind, Height};
+use kestrel_types::{EventKind, Height, Subject};
 
-/// Leaves out what a client of release 0.3.0 would stop at.
+/// Leaves out what a client of release 0.3.0 would stop at, and the claims that a library makes unasked, as for a notice.
 pub(super) fn leave_out(page: &mut Feed) {
-    page.entries
-        .retain(|it| it.sent.as_ref().is_none_or(|it| it.request.operation.as_notice().is_none()));
+    page.entries.retain(|entry| {
+        entry.sent.as_ref().is_none_or(|it| {
+            let operation = &it.request.operation;
+            let is_librarys_claim =
+                it.client.number == 0 && Subject::claimed_for(operation).is_some();
+            operation.as_notice().is_none() && !is_librarys_claim
+        })
+    });
     page.events.retain(|it| !is_notice(it));
     page.closes.clear();
 }
