@@ -1,6 +1,6 @@
 # Verdict: holds (aliases)
 # Verdict under rules 4: fails (aliases)
-"""A connector that is still 0.4.0 is given an instruction with a text, and a command or a library only that text's hash.
+"""A connector of 0.4.0 is given an instruction with a text, and a command or a library only that text's hash.
 
 Neither can derive the other's id. In either order, and together, the instruction must take effect once, and its first
 way must keep its outcome. So must this release's connector, which repeats what the old one has sent.

@@ -1,8 +1,8 @@
 # Verdict: holds (reconciled)
 """After a recovery, a hub makes a new pacs.008 whose CreDtTm has no offset, as ISO 20022 allows and many hubs write it.
 
-Its bytes are also those of a message from the east that was refused before the recovery. So it must be paid once the hub
-has named the recovery, or if no zone makes it older, and not otherwise. With --control there is no recovery.
+Its bytes are also those of a message from the east that was refused before the recovery. So it must be paid once the
+hub has named the recovery, or if no zone makes it older, and not otherwise. With --control there is no recovery.
 """
 
 import os
