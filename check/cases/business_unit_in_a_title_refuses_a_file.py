@@ -8,6 +8,7 @@ Promised (docs/files.md): a file may have "a title above its header". N29.
 from files_kit import CONTROL, Office, verdict
 
 office = Office(replicas=1).open()
+office.means_copies = True
 table = "from,to,amount,reference\n101,201,50,{}\n"
 titles = [
     "Business unit: Thousand Oaks",

@@ -16,16 +16,14 @@ from http.client import HTTPException
 from cluster import PATIENCE_S
 from connector_kit import Connector
 from files_kit import Office, interbank, now, pacs_008, redated, tag, verdict
-from hub_kit import later
 
 office = Office(replicas=3).open()
 payer, payee = Connector(office, 1), Connector(office, 2)
 
 
-def payments(name: str, instructed: str = "") -> list[tuple[str, str]]:
+def payments(name: str) -> list[tuple[str, str]]:
     """Each pays 100 cents."""
-    fields = {"type": "transfer", "id": f"{name}-json", "amount": "1.00", "currency": "EUR"}
-    fields["instructed"] = instructed or now()
+    fields = {"type": "transfer", "id": f"{name}-json", "instructed": now(), "amount": "1.00", "currency": "EUR"}
     parties = {"debtor": {"account": "101"}, "creditor": {"account": "201"}, "reference": name}
     ids = tag("EndToEndId", name) + tag("TxId", name) + tag("UETR", uuid.uuid4())
     message = redated(pacs_008(name, [interbank(ids, "1.00", 101, 1, 201, 2)]))
@@ -71,7 +69,7 @@ assert office.gained(201) == 200
 while office.newest_height() < int(cursors[-1].partition(":")[0]) + 5:
     office.next_height()
 
-assert send(payments("after", later()) + kept) == {200} and send(lost) == {409}
+assert send(payments("after") + kept) == {200} and send(lost) == {409}
 reconciled = f"after-recovery={office.api(0, '/v1/clients/0')['timeline']}"
 assert send([(message, f"{query}&{reconciled}") for message, query in lost] + lost) == {200}
 paid = office.gained(201)

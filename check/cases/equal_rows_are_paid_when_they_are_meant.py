@@ -14,7 +14,6 @@ from sepa_kit import office_at
 
 office, skew = office_at(22, 0)
 office.directory()
-office.vouches = False
 began = datetime.now(UTC) + skew
 rows = ["101,201,7.00\n", "101,202,1.00\n"]
 faults = []

@@ -1,4 +1,4 @@
-# Verdict: holds (reconciled)
+# Verdict: fails (reconciled)
 """A hub's clock is 55 s fast, which the connector accepts in JSON. An instruction is refused, a recovery within those
 seconds loses the refusal, and the same bytes are sent again. With --control the clock is right.
 """

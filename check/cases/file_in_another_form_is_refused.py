@@ -10,6 +10,7 @@ import uuid
 from files_kit import Office, credit, iban, interbank, now, pacs_008, pain_001, tag, verdict
 
 office, faults = Office("0.2.0", replicas=1).open(), []
+office.means_copies = True
 customers = [f"1,{it},{iban(it)},ALPHDEFF" for it in (102, 103)]
 office.directory("1,101,,ALPHDEFF", "2,201,,BETANL2A", f"2,202,{iban(202)},BETANL2A", *customers)
 

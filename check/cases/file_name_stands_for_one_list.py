@@ -13,6 +13,7 @@ from desk import PATIENT
 from files_kit import Office, credit, interbank, pacs_008, pain_001, parse, tag, verdict
 
 office, faults = Office(replicas=1).open(), []
+office.means_copies = True
 
 
 def table(payee: int, text: str) -> str:

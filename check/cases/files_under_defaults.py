@@ -9,6 +9,7 @@ from pathlib import Path
 from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
+office.means_copies = True
 office.directory("2,201,,BETANL2A")
 titled, named = (
     "Valuta: Schweizer Franken\nfrom;to;amount\n101;202;12.50\n",

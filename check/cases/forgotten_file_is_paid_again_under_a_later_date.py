@@ -3,7 +3,7 @@
 under its old name, with its date renewed.
 
 Neither may be paid twice, and next month's files, which have the same rows, must be paid. No month passes here, so
-the kit gives --again, which switches off the guard against equal rows within a day.
+--again switches off the guard against equal rows within a day.
 """
 
 import time
@@ -12,6 +12,7 @@ from files_kit import Office, credit, day, now, pain_001, redated, verdict
 from rust_kit import pass_retention
 
 office = Office(replicas=1).open()
+office.means_copies = True
 
 
 def send_both(month: str) -> list[int]:

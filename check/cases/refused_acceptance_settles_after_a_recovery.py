@@ -8,7 +8,7 @@ import time
 
 from after_recovery_kit import lose_two, post
 from files_kit import CONTROL, Office, verdict
-from hub_kit import Hub, eventually, later, payment
+from hub_kit import Hub, eventually, payment
 
 office = Office(replicas=3).open()
 payer, payee = Hub(office, 1), Hub(office, 2)
@@ -25,7 +25,6 @@ time.sleep(5)
 lose_two(office)
 post(payee, accept)
 if not office.gained(201):
-    new = payment("offer", "T-2", "1.00", 101, 202, lifetime_ms=600_000, instructed=later())
-    assert post(payer, new)[1] == "offered"
+    assert post(payer, payment("offer", "T-2", "1.00", 101, 202, lifetime_ms=600_000))[1] == "offered"
     assert post(payee, accept | {"id": "T-2"})[1] == "settled"
 verdict(office.gained(201) and "an acceptance that was refused before the recovery has settled after it")

@@ -10,16 +10,17 @@ from collections.abc import Callable
 
 from after_recovery_kit import lose_two
 from files_kit import Office, interbank, now, pacs_008, redated, tag, verdict
-from hub_kit import Hub, later, payment
+from hub_kit import Hub, payment
 
 office = Office(replicas=3).open()
+office.means_copies = True
 hub = Hub(office, 1)
 Send = Callable[[str], tuple[bool, str]]
 
 
-def instructions(name: str, amount: str, instructed: str = "") -> list[Send]:
+def instructions(name: str, amount: str) -> list[Send]:
     """Each takes an option, and gives whether it has an outcome, and what was said."""
-    instruction, created = payment("transfer", f"{name}-json", amount, 101, 201, instructed=instructed or now()), now()
+    instruction, created = payment("transfer", f"{name}-json", amount, 101, 201), now()
     ids = tag("EndToEndId", name) + tag("TxId", name)
     message = redated(pacs_008(name, [interbank(ids, amount, 101, 1, 201, 2)]))
 
@@ -56,7 +57,7 @@ if office.gained(201) != 400:
 faults = [
     any(send("after-recovery=1")[0] for send in refused) and "another timeline's name is taken",
     not all(send("")[0] for send in kept) and "what was kept has lost its outcome",
-    not all(send("")[0] for send in instructions("new", "1.00", later())[:3]) and "a new instruction is not paid",
+    not all(send("")[0] for send in instructions("new", "1.00")[:3]) and "a new instruction is not paid",
     not all(send(option)[0] and send("")[0] for send in refused) and "the option does not pay",
 ]
 verdict(*faults, (paid := office.gained(201)) != 400_000_700 and f"{paid} cents are paid in all")

@@ -8,6 +8,7 @@ What happens: each is paid as 1250.00, with exit code 0.
 from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
+office.means_copies = True
 faults, table = [], "from;to;amount\n101;201;{}\n"
 for payer, amount in (102, "1'250,000"), (103, "1'250.000"), (104, "1250,000"):
     office.ask(f"transfer --from {payer} --to 101 --amount 100000000", 1)

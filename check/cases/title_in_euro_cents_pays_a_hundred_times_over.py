@@ -4,6 +4,7 @@
 from files_kit import Office, verdict
 
 office = Office(replicas=1).open()
+office.means_copies = True
 table, faults = "{}\nfrom;to;amount\n101;201;{}\n", []
 for title in "Amounts in euro cents", "Wages (EUR cents)", "Unit: cents", "Montants en centimes":
     cents = table.format(title, "1250")

@@ -6,7 +6,7 @@ use kestrel_store::history::Movement;
 use kestrel_types::{
     AccountId, Admin, Amount, Balance, BusinessDate, Currency, Details, Effect, EventKind,
     Executed, HoldId, LedgerEvent, MemberId, NoticeKind, OfferEnd, Operation, Outcome, PaymentId,
-    Reason, Refusal, Transfer,
+    Reason, Refusal, Subject, Transfer,
 };
 
 /// A payment, the beginning or the end of a reservation, a notice or a close. `docs/export.md` explains the columns.
@@ -45,6 +45,8 @@ pub(super) fn of(block: &Executed) -> Vec<Row<'_>> {
         let event = events.next_if(|it| it.index == index);
         match (event, *effect) {
             (Some(event), _) if event.kind.is_ending() => rows.add_end(event),
+            // A library makes these claims unasked, so no book has them.
+            _ if client.number == 0 && Subject::claimed_for(&request.operation).is_some() => {}
             (_, Effect::Recorded(outcome)) => {
                 rows.add_request(index, client.member, &request.operation, outcome, event);
             }

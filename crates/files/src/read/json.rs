@@ -24,7 +24,7 @@ use crate::{
 
 /// An instruction counts as made this long before its time. The ledger's date has then usually passed it already, even
 /// if the ledger is idle or the sender's clock is fast, so it need not wait.
-const MARGIN: SignedDuration = SignedDuration::from_secs(60);
+pub(crate) const MARGIN: SignedDuration = SignedDuration::from_secs(60);
 /// The most instructions in an array.
 pub const INSTRUCTIONS_MAX: usize = 10_000;
 /// The most characters in a name, and in a line of remittance text.

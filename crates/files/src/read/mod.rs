@@ -19,6 +19,7 @@ use jiff::{Timestamp, civil::DateTime, tz};
 use kestrel_types::{AccountId, Amount, Currency, TEXT_BYTES_MAX, Transfer};
 
 pub(crate) use self::iso20022::NO_REASON;
+pub(crate) use self::json::MARGIN as JSON_MARGIN;
 pub use self::json::{INSTRUCTIONS_MAX, Unreadable};
 use crate::{Action, Directory, FileError, Item, PaymentFile, Terms, text::decode};
 

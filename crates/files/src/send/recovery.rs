@@ -1,7 +1,7 @@
 //! A recovery may lose a refusal. Were the instruction then sent again, it could settle beside its replacement.
 //!
-//! A sender keeps no state, so it cannot name the timeline of an earlier attempt. But no attempt is made before the
-//! ledger's date has reached the earliest time that its instruction's date can mean.
+//! A sender keeps no state, so it cannot name the timeline of an earlier attempt. But no file is sent before the
+//! ledger's date has reached the earliest time that its date can mean.
 //! See `journal/decisions/instructions-from-before-a-recovery.md`.
 
 use std::{collections::HashSet, sync::Arc};
@@ -13,7 +13,7 @@ use kestrel_types::{Header, Height, MemberId, Operation, PaymentId, Term, Timeli
 use tokio::sync::{Mutex, OnceCell};
 
 use super::{Run, age, enquire::Lookup, floor::first_retained};
-use crate::lookup::Need;
+use crate::{lookup::Need, read::JSON_MARGIN};
 
 /// A block that keeps the date of an earlier one is at most so much later. No recovery is so quick.
 const INHERITED_MAX: SignedDuration = SignedDuration::from_millis(10);
@@ -95,9 +95,11 @@ impl Run<'_> {
         let Some(recovery) = self.common.recovery.of(self.client, timeline).await? else {
             return Ok(Vec::new());
         };
+        // JSON states a time with its offset, and is taken at its word. Otherwise every hub would be refused for a minute.
+        let margin = if file.is_json() { JSON_MARGIN } else { SignedDuration::ZERO };
         if file.items[0].action.money().is_none() {
             return self.unreconciled_acceptances(&recovery).await;
-        } else if file.created > Some(recovery.began) {
+        } else if file.created > Some(recovery.began - margin) {
             return Ok(Vec::new());
         }
         Lookup::new(self.client, self.common).catch_up().await?;
