@@ -58,12 +58,15 @@ A library's short call now reads its own id and claims, where it read each alias
 | Put the second id in the history's index too | Not built. It would carry that past the table's 16 to 33 million ids, and back to payments from before rules 5, but every replica would have to index its history again |
 
 Release 0.4.0 marks its requests by a client number. This release makes its own claims, which the rule would take for payments, so it has another number.
-If this release's connector has claimed and died, that of 0.4.0 now gets a conflict, and only this one can pay. The second id is in no block, so a lookup of it finds nothing, and a gateway that lacks old history calls it too old.
+Once this release's connector has claimed, and until it has paid, that of 0.4.0 now gets a conflict. A hub that gives each instruction to both at once met that 3 times in 382, and was paid once. The table cannot tell a claim from a payment, so it stays open (`old_connector_calls_what_a_new_one_pays_a_conflict.py`).
+The gateway at first called every such duplicate a conflict, and so also an id that was merely past retention. It now does so only while it retains every id. The second id is in no block, so a lookup of it finds nothing, and a gateway that lacks old history calls it too old.
 
 ### Where no fix is possible
 
+This shows that two histories cannot be told apart. Refusing both would stop the double payment, at the price of every sound payment under a hash beside an earlier release, so leaving it open is a trade-off. It does not cover texts that are in the history, and an invoice number can often be guessed.
+
 Release 0.3.0 sends no details, and neither does 0.4.0 with `--without-details` or before rules 4. Take two histories with equal accounts, amounts, references and times. In both, that release pays the `TxId` `s`. In the first, gRPC then pays `H(s)`, and in the second `H(t)` for another text `t`, as the next instalment.
-The first must be refused and the second paid. All that the ledger or the second sender has of `s` is hashes of strings that hold it, and all that they have of the second text is its hash. To tell the histories apart is to find whether one unknown text lies behind both, and with BLAKE3 that means guessing the text. A text of 35 characters cannot be guessed.
+The first must be refused and the second paid. All that the ledger or the second sender has of `s` is hashes of strings that hold it, and all that they have of the second text is its hash. To tell the histories apart is to find whether one unknown text lies behind both, and with BLAKE3 that means guessing the text. A random text of 35 characters cannot be guessed.
 The order makes no difference. Refusing every equal payment under a hash would refuse the instalment, and would miss a copy whose reference differs. `bare_hash_repeats_what_an_earlier_release_paid.py` shows both orders.
 
 ## Could new rules win the trip back?

@@ -20,7 +20,8 @@ Both were listed as limits. An audit of the known issues found the first to be a
 | **A sequence number for each file, in a window** | Chosen. The number is a count of the member's files above a hash of the name. A new one makes the ledger forget those that are 1,024 counts older. There is no new state, the member's limit on ranges bounds it, and the rule finds the oldest in one step |
 
 The command reads the window, and repeats a number that has its hash. The ledger then answers as for any repeat: with its first outcome, or as too old. The hash covers the first row's parties and amount, since two customers may use one `MsgId`. Its 35 bits refuse a new file by chance once in 30 million.
-The ledger cannot count a client's ranges cheaply, which ruled out forgetting by their number. A member with a low limit counts in longer steps instead.
+The ledger cannot count a client's ranges cheaply, which ruled out forgetting by their number. The command instead chooses a count that leaves only a quarter of the member's ranges in the window.
+It first counted in fixed steps. An independent test showed that files which are sent at once share a count, so they filled three quarters of the ranges for good. It also found that the connector did not remember a pain.001 with ids, that a file which grew or had `--again` left no claim of its rows, and that a file which was refused for its name did. The client's number was at first 2^53 - 1, which a program may well have chosen.
 
 A file with 1,024 later ones is still paid again under a later date, and so is one that was first sent before rules 5 or by an earlier release.
 
@@ -35,7 +36,7 @@ A file with 1,024 later ones is still paid again under a later date, and so is o
 | Also for a pacs.008 | Not built. Two customers' payments may well be equal |
 | No way out but a changed reference | A retry of rows that were all refused is equal too, and so is a second instalment. Hence `--again` |
 
-Two copies that race across midnight in UTC can both pass.
+Two copies that race across midnight in UTC can both pass. So can the copy of a file that was itself let through by a claim of the same day in UTC which was over 20 hours old.
 
 ## The cost
 

@@ -85,6 +85,8 @@ pub(crate) struct Origin {
     pub(crate) is_payer_pooled: bool,
     /// Likewise for its payee.
     pub(crate) is_payee_pooled: bool,
+    /// How long it lasts, if it is an instant payment.
+    pub(crate) instant_ms: Option<u32>,
     /// Whether it rejects with a proprietary reason, which releases before 0.5.0 sent as none.
     pub(crate) has_own_reason: bool,
     /// Whom a recall's refusal is addressed to. That is its payment's payer, or else the clearing system.

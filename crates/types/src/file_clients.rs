@@ -16,7 +16,7 @@ pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
 /// Has a number for each of the newest files: a count of the member's files, and below it a hash of the file's name.
 /// From rules 5 on, a new one makes the ledger forget those that are [`FILE_NAMES_MAX`] files older.
-pub const NAMES_CLIENT: u64 = (1 << 53) - 1;
+pub const NAMES_CLIENT: u64 = (1 << 53) - 5;
 
 /// How many files that client remembers.
 pub const FILE_NAMES_MAX: u64 = 1024;

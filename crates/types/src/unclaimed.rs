@@ -36,8 +36,10 @@ impl Batch {
             return None;
         }
         match subject {
-            // Its own id may be a UETR.
-            Subject::Payment => Some(PaymentId::from_name(&text)).filter(|it| *it != own),
+            // CSV may hold such details too, under an id that has nothing to do with them.
+            Subject::Payment => (subject.message_id(&text) == own || uetr(details) == Some(own))
+                .then(|| PaymentId::from_name(&text))
+                .filter(|it| *it != own),
             _ => (subject.message_id(&text) == own).then(|| subject.alias_of_hash(&text)),
         }
     }
@@ -56,6 +58,10 @@ fn transaction_id(details: &str) -> Option<String> {
         }
         rest = rest.strip_prefix(',')?;
     }
+}
+
+fn uetr(details: &str) -> Option<PaymentId> {
+    take_text(&mut details.split_once(r#""UETR":"#)?.1)?.parse().ok()
 }
 
 /// Takes a JSON string, unless it is long or has a control character other than a tab or a line break.

@@ -310,6 +310,7 @@ impl<'a> Reader<'a> {
             is_reference_structured: structured.is_some(),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
+            instant_ms: None,
             has_own_reason: false,
             assignee: None,
         };
@@ -329,7 +330,7 @@ impl<'a> Reader<'a> {
             action: Action::Pay { transfer, currency, lifetime_ms },
             details: details.into_details(),
             deadline: deadline.and_then(|it| instant_deadline(it, instant_ms)),
-            origin,
+            origin: Origin { instant_ms: lifetime_ms.filter(|_| is_instant), ..origin },
         })
     }
 

@@ -124,7 +124,7 @@ impl Run<'_> {
         {
             return Ok(Err(Doubt::WrongName));
         }
-        if nth == 0 && kind == Kind::Cleared && !Box::pin(self.is_no_copy()).await? {
+        if kind == Kind::Cleared && !Box::pin(self.is_no_copy(nth == 0)).await? {
             return Ok(Err(Doubt::EqualFile));
         }
         let claimed = self.try_claim(content.claim(&self.name(), nth, kind)).await?;

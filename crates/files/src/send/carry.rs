@@ -2,7 +2,7 @@
 //!
 //! A row that is already recorded is never the reason, so that any file can be sent again for its outcomes.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use kestrel_client::Error;
 use kestrel_types::{Details, Operation, RulesVersion};
 
@@ -39,7 +39,7 @@ impl Run<'_> {
     /// unless they are given.
     pub(super) async fn carry(&mut self, rules: Option<RulesVersion>) -> Result<bool, SendError> {
         let items = &self.file.items;
-        if items.iter().all(|it| it.details.is_empty() && it.deadline.is_none()) {
+        if items.iter().all(|it| it.details.is_empty() && !it.is_timed()) {
             return Ok(true);
         }
         let rules = match rules {
@@ -90,7 +90,7 @@ impl Run<'_> {
     /// offer's block, and a client keeps what it is given until a replica takes it, so this first waits for one.
     /// From rules 5 on the offer also names its deadline, which holds whatever delays it later.
     pub(super) async fn retime(&mut self) -> Result<(), Error> {
-        if self.file.items.iter().all(|it| it.deadline.is_none()) {
+        if self.file.items.iter().all(|it| !it.is_timed()) {
             return Ok(());
         } else if self.client.stats().replica.is_none() {
             Lookup::new(self.client, self.common).catch_up().await?;
@@ -100,7 +100,11 @@ impl Run<'_> {
         self.late.clear();
         for (at, (item, operation)) in self.file.items.iter().zip(&mut self.operations).enumerate()
         {
-            let Some(deadline) = item.deadline else { continue };
+            // One that does not say when its time began has all of it from now.
+            let from_now = |ms| now.checked_add(SignedDuration::from_millis(i64::from(ms))).ok();
+            let Some(deadline) = item.deadline.or(item.origin.instant_ms.and_then(from_now)) else {
+                continue;
+            };
             let in_ledger =
                 lead.map(|it| age::ledger_time(deadline.saturating_add(it).unwrap_or(deadline)));
             *operation = item
@@ -124,6 +128,10 @@ impl Run<'_> {
 }
 
 impl Item {
+    fn is_timed(&self) -> bool {
+        self.deadline.is_some() || self.origin.instant_ms.is_some()
+    }
+
     fn offer_until(
         &self,
         deadline: Timestamp,

@@ -14,9 +14,9 @@ const DAY_US: u64 = 24 * HOUR_US;
 const COPY_WITHIN_US: u64 = 20 * HOUR_US;
 
 impl Run<'_> {
-    /// Whether the file may claim its name for the first time. It is [`Error::TooOld`] if it did so before the retained
-    /// history.
-    pub(super) async fn is_no_copy(&mut self) -> Result<bool, Error> {
+    /// Whether the file may claim its name. If this `is_first` of its versions, it is [`Error::TooOld`] where the file did so
+    /// before the retained history.
+    pub(super) async fn is_no_copy(&mut self, is_first: bool) -> Result<bool, Error> {
         let file = self.file;
         let lacks_ids = || file.items.iter().map(|it| it.origin.source.is_made());
         // Banks send each other too many messages to remember, and two customers' payments may well be equal.
@@ -25,23 +25,24 @@ impl Run<'_> {
             return Ok(true);
         }
         let (newest, _) = self.client.header(None).await?;
-        let has_only_its_name = is_customers && lacks_ids().all(|it| it);
-        if has_only_its_name && !file.is_again && !self.claim_content(&newest).await? {
-            return Ok(false);
-        } else if newest.next_rules >= RulesVersion::V5 {
+        // A file that is refused for its name must leave no claim of its rows.
+        if is_first && newest.next_rules >= RulesVersion::V5 {
             self.remember_name().await?;
         }
-        Ok(true)
+        let has_only_its_name = is_customers && lacks_ids().all(|it| it);
+        Ok(!has_only_its_name || self.claim_content(&newest, is_first && !file.is_again).await?)
     }
 
-    /// Whether no file of another name has lately had these rows.
-    async fn claim_content(&mut self, newest: &Header) -> Result<bool, Error> {
+    /// Claims the rows, unless they `must_be_new` and a file of another name has lately had them.
+    async fn claim_content(&mut self, newest: &Header, must_be_new: bool) -> Result<bool, Error> {
         let day = newest.time.0 / DAY_US;
         let [yesterday, today] =
             [day.saturating_sub(1), day].map(|it| claim::content_id(self.file, it));
-        Ok(!self.is_anothers(yesterday, newest).await?
-            && (self.try_claim(claim::of_content(today, &self.name())).await?.is_some()
-                || !self.is_anothers(today, newest).await?))
+        if must_be_new && self.is_anothers(yesterday, newest).await? {
+            return Ok(false);
+        }
+        let is_own = self.try_claim(claim::of_content(today, &self.name())).await?.is_some();
+        Ok(is_own || !must_be_new || !self.is_anothers(today, newest).await?)
     }
 
     /// Whether this claim of the rows is recent, and is another name's.
@@ -59,18 +60,23 @@ impl Run<'_> {
     async fn remember_name(&self) -> Result<(), Error> {
         let client = self.client;
         let (hash, request) = claim::of_remembered_file(&self.name(), &self.file.items[0]);
-        let known = client.range_starts(NAMES_CLIENT).await?;
-        let is_own = |it: &&Seq| it.file_count() > 0 && it.0 % (1 << FILE_HASH_BITS) == hash;
+        let mut known = client.range_starts(NAMES_CLIENT).await?;
+        known.retain(|it| it.file_count() > 0);
+        let is_own = |it: &&Seq| it.0 % (1 << FILE_HASH_BITS) == hash;
         let seq = match known.iter().find(is_own) {
             Some(seq) => *seq,
             None => {
                 let member =
                     client.member(client.identity().member, Freshness::Session).await?.value;
                 let ranges_max = u64::from(member.limits.ranges_max);
-                // A member with a low limit counts in long steps, so its files take only a quarter of its ranges.
-                let step = (4 * FILE_NAMES_MAX).div_ceil(ranges_max.max(1));
-                let count = known.last().map_or(0, |it| it.file_count()) + step;
-                let has_room = u64::from(member.ranges) < ranges_max * 3 / 4;
+                // Files that are sent at once share a count. So the next count is also high enough to make the ledger
+                // forget all that are beyond the member's share.
+                let kept_max = (ranges_max / 4).clamp(1, FILE_NAMES_MAX) as usize;
+                let surplus = known.len().checked_sub(kept_max).map(|at| known[at].file_count());
+                let next = known.last().map_or(0, |it| it.file_count()) + 1;
+                let count = surplus.map_or(next, |it| next.max(it + FILE_NAMES_MAX));
+                let bound = if surplus.is_some() { ranges_max } else { ranges_max * 3 / 4 };
+                let has_room = u64::from(member.ranges) < bound;
                 match count.checked_mul(1 << FILE_HASH_BITS).filter(|_| has_room) {
                     Some(counted) => Seq(counted | hash),
                     None => return Ok(()),

@@ -138,6 +138,11 @@ impl Express {
             if !self.watch.clears(run, Height(0)).await? {
                 return Ok(None);
             }
+            if file.format.starts_with("pain.001") {
+                // Its rows have ids, so this only has the ledger remember it.
+                let _turn = self.full_runs.acquire().await;
+                Box::pin(run.is_no_copy(true)).await?;
+            }
             let name = Content::of(&file.items).claim(&run.name(), 0, Kind::Unchecked);
             // A few rows' claims share the name's trip. If that is taken, they bar only other contents for their ids.
             if file.items.len() > SEARCHED_MAX && run.try_claim(name.clone()).await?.is_none() {

@@ -136,7 +136,6 @@ impl Repeats {
                     return Some(Question::Number(self.batch.client, seq));
                 }
                 _ if effect == Effect::Retired => Answer::Retired,
-                _ if self.has_met_alias(at) => Answer::Conflict,
                 _ => Answer::TooOld,
             },
         });
@@ -204,6 +203,14 @@ impl Repeats {
         }
         let mut answers =
             Vec::from_iter(self.answers.iter().map(|it| it.unwrap_or(Answer::HistoryMissing)));
+        // The floor is read last. Once any id is past retention, so may this one be.
+        if history.ids_gone_through().0 == 0 {
+            for (at, answer) in (0..).zip(&mut answers) {
+                if *answer == Answer::TooOld && self.has_met_alias(at) {
+                    *answer = Answer::Conflict;
+                }
+            }
+        }
         keep_decisions(&mut answers, &self.unresolved.earlier);
         if self.has_new_evidence && self.may_be_ordered_again(&answers) {
             let Unresolved { first, weight, orderings, known, interest, .. } = self.unresolved;
