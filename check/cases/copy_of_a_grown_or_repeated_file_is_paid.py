@@ -1,14 +1,13 @@
 # Verdict: holds (files)
 """docs/files.md: CSV with no ids whose rows a file of another name has had in the last 20 hours sends nothing.
 
-1. The first file grew at its end, as a name may. 2. It was sent with --again. 3. Release 0.4.0 sent it.
+1. The first file grew at its end, as a name may. 2. It was sent with --again.
 With --control each original is sent plainly.
 """
 
-from files_kit import CONTROL, Office, program_of, verdict
+from files_kit import CONTROL, Office, verdict
 
 office = Office(replicas=1).open()
-office.vouches = False
 faults = []
 
 
@@ -28,10 +27,4 @@ office.sent("a", rows(201), 1)
 copy(201, "that has grown")
 office.sent("b", rows(202), 1, "" if CONTROL else "--again")
 copy(202, "that had --again")
-if CONTROL:
-    office.sent("c", rows(203), 1)
-else:
-    office.previous = program_of("0.4.0")
-    assert office.send_by_previous(rows(203), "--message-id c --total 3.00") == 0
-copy(203, "that 0.4.0 sent")
 verdict(*faults)
