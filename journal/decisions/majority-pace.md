@@ -38,8 +38,8 @@ The [timed scenarios](../../crates/sim/tests/scenarios/stragglers.rs) now have a
 |---|---|---|
 | A broad load triples the quantum and the slack | 82% | 64%, and 78% if it doubles them |
 | A replica with less than the majority's capacity is not waited for | 79% beside two stragglers | 64% |
-| Unless it is the spare, and has four fifths of the pace | 72%, and a failure stalls the ledger for 253 ms | 80%, and 1,451 ms after 11 s of overload |
-| A block grows for as long as it would wait for the executors | a p99 of 203 to 277 ms at 69%, on six seeds | 246 to 479 |
+| Unless it is the spare, and has four fifths of the pace | 72%, and a failure stalls the ledger for 253 ms, or 145 to 351 on 20 more seeds | 80%, and 1,451 ms after 11 s of overload |
+| A block grows for as long as it would wait for the executors | a p99 of 203 to 277 ms at 69%, on six seeds | 246 to 479. The gain is uncertain: with the rule, 3 of 15 later seeds had 369 to 464 |
 | The load that was being carried goes on while blocks are up to 250 ms late | the longest wait is 270 ms with syncs of 150 ms everywhere | batches are refused |
 
 The deeper pipeline costs a flood's neighbours more than before, so a load counts as broad only if its members are many. A flooder with small batches had put the others at 190 ms, where 150 are allowed.

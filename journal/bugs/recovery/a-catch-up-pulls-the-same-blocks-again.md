@@ -6,5 +6,5 @@ A timed scenario of a follower with three fifths of the others' speed found it. 
 
 A catch-up began to pull at the final height, although the log still held certified blocks that waited for execution. Whenever one of those became final, the catch-up forgot its open requests, and asked for up to 24 MB again.
 
-It now begins above the highest block of its log that a certificate proves. The follower is sent 306 MB in the same time.
-The test is `a_replica_that_is_left_behind_holds_little_is_sent_each_block_once_and_catches_up`. The defect was not looked for on real processes.
+It now begins above the highest block of its log that a certificate proves. The follower is sent 450 to 478 MB in the same time, on 21 seeds. The excess is what Raft sends again before the catch-up begins.
+The test is `a_replica_that_is_left_behind_holds_little_is_sent_few_blocks_twice_and_catches_up`. The defect was not looked for on real processes.
