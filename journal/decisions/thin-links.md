@@ -47,11 +47,19 @@ We had hoped to delete cases from fitness. Its tests thin links that have never 
 
 ## Results
 
-| Fault | Before | After | Target |
-|---|--:|--:|--:|
-| The leader has 100 Mbit/s | 6,444 | 938 | 2,000 |
-| Replica 4 has 100 Mbit/s: the other sites | 556 | 155 | 600 |
-| Three replicas are down for 10 s, and catch up together (24 cores) | 5,594 | 675 | 600 |
+The runs had 12 cores unless stated, which this load nearly fills. They were not timed alternately, and no change was timed by itself.
+
+| Fault, and the longest wait in ms | Before | A draft | With the warm spares too | Target |
+|---|--:|--:|--:|--:|
+| The leader has 100 Mbit/s | 6,444 | 938 | 1,277, with `link_mbit` set | 2,000 |
+| The leader has 200 Mbit/s, which carries this load | 225 | | 195 and 190 | 2,000 |
+| Replica 4 has 100 Mbit/s: its own site; the others | 1,629; 556 | 1,298; 155 | 763; 234 | 600 |
+| Replica 1 has: likewise | | | 873; 282 | 600 |
+| Three replicas are down for 10 s, and catch up together (24 cores) | 5,594 | 675 | | 600 |
+| Follower 1; the leader loses 5% | 334; 423 | | **1,483; 1,897** | 600 |
+
+The last row's build still had the budget for parity, which we suspect and have removed. Its repeat on this machine was void, since the cluster was overloaded before the fault.
+[On separate machines](../measurements/one-machine-fails-on-seven.md), with large packets, those faults then cost 675 and 489 ms. That page has the other faults too.
 
 ## The question for separate machines
 
@@ -68,7 +76,7 @@ We ran a draft on seven machines of 6 cores and seven of 2, at the daily peak. T
 | A follower, and then the leader, loses 5% | The draft took sound replicas for thin five times. |
 
 In the second run three replicas lost power, and one still had a capped disk by mistake. Every answer was right. Members waited 4.5 s as the three failed, and 1.9 s as they caught up, when replica 4 was out of CPU time and was a source of their pulls.
-The draft lacked the choice of sources, the stricter verdict below, and the [warm spares](warm-spares.md). The final code has not run on separate machines.
+The draft lacked the choice of sources, the stricter verdict below, and the [warm spares](warm-spares.md).
 
 ## What failed, and our wrong guesses
 
@@ -77,12 +85,16 @@ The draft lacked the choice of sources, the stricter verdict below, and the [war
 - **A floor under the estimate was not enough.** A gateway forwards at most 0.3 of its link, so with four voters the floor is still below its load.
 - **The first verdict was too eager.** A bare majority of links was enough, and a thin leader counted as slow. Busy machines then took each other for thin, so nearly all links must now agree.
   A follower is excused while most gateways are late, and any replica while peers pull from it: two of four voters had stopped serving for that.
+- **A thin gateway served again as soon as its members had left and its queue had cleared.** It still paced itself to the thin link, so those who returned waited ever longer. It now stays aside until that estimate has grown back, which takes up to about 30 s.
+  We first blamed the followers' wait for its copies, and shortening that changed nothing.
+- **Three slow replicas in a row had given way in time only by the luck of the successors.** The third got 18 s. Ranking narrow links last failed where one had no sample yet, so a leader whose own link is narrow now gets at most 6 s.
 - **A probation before serving again,** as long as the replica had been behind, failed two scenarios in which it serves while it is 150 to 250 ms behind. A gateway that falls back now [says that it is slow](sick-gateways.md), so we dropped it.
 - **A replica that loses packets does not stop serving.** If its site's network loses them, parity serves its members far better than their own TCP to another site would.
 - **A [budget for parity](../../experiments/parity-budget.patch)** was to halve the system calls under loss. At 1% loss on 24 cores the p99 was 151 ms with it and 143 without, and a follower took 1.63 and 1.61 cores. On 12 cores both collapsed, with waits of 3.6 s.
 
 ## What stands in the way
 
+- A thin follower's own members still wait 670 to 870 ms. It stops serving about 250 ms after the first are held up, and the rest is their move with a backlog.
 - Where executors have little to spare, the backlog of one second takes several to drain.
 - Datagrams still cost more CPU time than a busy machine has. On the separate machines, 5% loss at a second replica lengthened every round trip by 20 to 60 ms, and finality stalled about every 3.5 s.
 - Three catch-ups on cores that they share with the voters take the voters' time: 3.4 s on 12 cores, with the draft.

@@ -1,6 +1,6 @@
 # In a fast drain, one late copy left a follower behind
 
-**Status:** fixed. A follower that cannot execute as fast as the majority still falls behind.
+**Status:** partly fixed. A drain can still leave a follower behind.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ The appends that it then drops must come again from the leader, which keeps only
 
 ## Fix
 
-It asks as soon as 8 MiB have queued behind the append. The blackout was not repeated on separate machines.
+It asks as soon as 8 MiB have queued behind the append. In [a repeat of the blackout](../../measurements/one-machine-fails-on-seven.md) two followers still fell behind. One had given up no append. The other, whose host withheld 2.4 cores, had given up 93 MB, and we did not trace why.
 
 ## Test
 

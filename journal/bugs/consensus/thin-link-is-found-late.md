@@ -1,6 +1,6 @@
 # A replica with a thin link led and served for seconds
 
-**Status:** fixed.
+**Status:** fixed. Single runs still miss the targets by up to a half.
 
 ## How it showed
 
