@@ -4,7 +4,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 
 <!-- `check/docs --write` generates the rest of this page. -->
 
-- [An old ledger with a disk for each replica](a-disk-for-each-replica.md). The daily peak with five days of payment ids, on a model of an ordinary cloud disk for each of seven replicas, before and after the budget for background work.
+- [An old ledger with a disk for each replica](a-disk-for-each-replica.md). The daily peak with five days of payment ids, on a model of an ordinary cloud disk for each replica, before and after the budget for background work. The disks now have room to spare, but no machine was quiet enough to show 140 ms.
 - [A million a second, and half the CPU at peak](a-million-a-second.md). Against `bf15cd4`, commit `24aea219` halved a replica's CPU time at peak, and cut the p99 of a step to a million a second from about 12 s to 168 ms. It met four of the fifteen targets that were timed, and two latencies are worse than on `67a57eef`.
 - [The attacks](attacks.md). 28 attackers in processes of their own, and what each did before and after the defences.
 - [The baseline](baseline.md). The first commit that did the whole job, against which later work is measured.
@@ -14,6 +14,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 - [The fixes of 0.4.0 and the lean benchmark, against 0.3.0](fixes-and-the-lean-benchmark.md). The release build is nearly halved and the peak is as before. Signed offers on capped links, and a step to a million, measured slower, which was [the load generator's fault](../decisions/lean-benchmark.md#too-few-lanes).
 - [Half an hour with an archiver, a rising floor and faults](half-an-hour-with-an-archiver.md). Seven replicas answered 27.8 million operations rightly through 19 faults, with flat memory, log and history. Snapshots and their open files grew for the whole run, and stop only when the table of ids has wrapped. Latency is not shown to be flat, since the machine was overloaded.
 - [The national load at full size, on one machine](national-at-full-size.md). With 250 million accounts every answer is right, but one disk holds four replicas to 495,000 operations a second, and the p99 is a minute. Before a change to the schedule of snapshots, the run filled that disk. With 10 million accounts and no disk, 200,000 a second hold 150 ms.
+- [Faults of one machine, on seven machines](one-machine-fails-on-seven.md). The faults that had cost over 600 ms at the daily peak, repeated after the work on thin links, spares and catching up.
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
 - [Recovery after a stall](recovery-after-a-stall.md). At `5962698b`, no wait of over 600 ms remains 14 s after an outage of all seven replicas at the daily peak. Steady load costs what it did in 0.4.0.
 - [The figures of release 0.2.0](release-0-2.md). That release's figures and plots with every run, beside release 0.1.0 and the first baseline, and where each other target stands.
