@@ -72,6 +72,8 @@ The last four are single runs on a busy machine, in which every answer was right
 - **The archive worker.** With the faster executor it is what falls behind first. The pace does not see that until the leader's own is 32 MB behind, or a majority's.
 - **The spare is not always kept.** The rule sees only an executor's queue, so it misses a replica that pulls blocks or whose archive lags. Nor may it hold back the load that was being carried.
   So a lasting load that only four replicas can carry leaves the other three ever further behind, and a failure then stalls the ledger until one has caught up.
+  `a_failure_costs_little_after_a_load_that_only_four_replicas_can_carry` is its expected failure.
+- **A spare can also be waited for too readily.** The majority's mean rate falls with what it is fed, so a replica with three fifths of its speed passes for one with four fifths. Three such held a simulated overload to 51%, against 82%.
 - **The send interval.** Any standing queue raises it to as much as 500 ms, which then makes up most of the p99.
 - The largest member's seconds before the cut are the fair queue's doing: with equal weights, it takes the whole of an overload of up to its own size.
 - The stall at 500,000 a second and the fall to 25 a second on starved cores were not reproduced. On one core each, the start never fell under 24,000, but no leader was paused.

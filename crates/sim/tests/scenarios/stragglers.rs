@@ -83,10 +83,8 @@ fn a_leader_that_is_faster_than_the_others_keeps_them_at_work() {
     assert!(carried(&mut cluster, 2 * IDEAL, 6) >= 75);
 }
 
-#[test]
-fn the_fifth_replica_is_kept_near_enough_to_take_the_place_of_one_that_fails() {
-    let mut cluster = overloaded(seed::setup(), &[(0, 85), (5, 60), (6, 60)]);
-    assert!(carried(&mut cluster, IDEAL, 10) >= 60);
+/// For how long no block is certified once a fast follower has been killed.
+fn stall_after_a_failure(cluster: &mut Cluster) -> Duration {
     cluster.kill(2);
     let (mut stall, mut last) = (Duration::ZERO, (cluster.now, cluster.status(LEADER).certified));
     cluster.run(2000 * MS, |it| {
@@ -96,8 +94,27 @@ fn the_fifth_replica_is_kept_near_enough_to_take_the_place_of_one_that_fails() {
             last = (it.now, it.status(LEADER).certified);
         }
     });
+    stall
+}
+
+#[test]
+fn the_fifth_replica_is_kept_near_enough_to_take_the_place_of_one_that_fails() {
+    let mut cluster = overloaded(seed::setup(), &[(0, 85), (5, 60), (6, 60)]);
+    assert!(carried(&mut cluster, IDEAL, 10) >= 60);
+    let stall = stall_after_a_failure(&mut cluster);
     // Nobody is to wait over 600 ms for one failure, of which a transfer usually takes 122.
     assert_within(stall, 0..=600 - 122);
+}
+
+/// An open bug: the load that was being carried is never held back, so no replica stays near enough to step in.
+#[test]
+#[should_panic(expected = "is outside 0..=478 ms")]
+fn a_failure_costs_little_after_a_load_that_only_four_replicas_can_carry() {
+    let mut cluster = machines(seed::setup(), &[]);
+    carried(&mut cluster, 90_000, 3);
+    [0, 5, 6].into_iter().for_each(|site| cluster.sites[site].request_time = 3 * TRANSFER);
+    carried(&mut cluster, 90_000, 4);
+    assert_within(stall_after_a_failure(&mut cluster), 0..=600 - 122);
 }
 
 /// The members' sizes follow Zipf's law, so the fair queue puts any backlog at the leader on the first few.
