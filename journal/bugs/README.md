@@ -15,6 +15,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
+| [In a fast drain, one late copy left a follower behind](consensus/late-copy-leaves-a-follower-behind.md) | partly fixed |
 | [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
 | [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
@@ -25,11 +26,14 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [In the simulator, an accused voter that has missed an epoch never comes back](recovery/accused-voter-misses-an-epoch.md) | open |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
+| [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | partly fixed |
 | [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
+| [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
 | [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
+| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
@@ -165,6 +169,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
 | [A Python client's read raised `KeyError` when its replica's link closed](clients/read-pings-a-closed-link.md) | fixed |
 | [A refused name became too old](clients/refused-name-past-retention.md) | fixed |
+| [A reopened stream was sent more than its credit](clients/reopened-stream-keeps-its-credit.md) | fixed |
 | [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
 | [A retired logbook called a name refused that its copy had paid](clients/retirement-hides-that-a-refused-name-was-paid.md) | fixed |
 | [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
@@ -320,7 +325,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
 | [One large batch unseated every leader on thin links](consensus/large-batch-unseats-every-leader.md) | fixed |
-| [In a fast drain, one late copy left a follower behind](consensus/late-copy-leaves-a-follower-behind.md) | fixed |
+| [In a fast drain, one late copy left a follower behind](consensus/late-copy-leaves-a-follower-behind.md) | partly fixed |
 | [A late heartbeat made a sound peer abstain, and a sound replica restart](consensus/late-heartbeat-silences-a-witness.md) | fixed |
 | [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
@@ -508,7 +513,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | fixed |
 | [A sound clock's drift passed for lost time](recovery/drift-passes-for-lost-time.md) | fixed |
 | [`recover` called a later voter's empty disk sound](recovery/empty-later-voter-is-called-sound.md) | fixed |
-| [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | fixed |
+| [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | partly fixed |
 | [A replica that was shown a forgotten vote took a vouch](recovery/forgotten-vote-takes-a-vouch.md) | fixed |
 | [A gateway in doubt keeps its members waiting](recovery/gateway-in-doubt-keeps-its-members.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
@@ -605,6 +610,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost its name](retention/archive-loses-its-name.md) | fixed |
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
+| [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
 | [The archiver never read its new signing key](retention/archiver-keeps-its-old-key.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
@@ -650,6 +656,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
+| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
 | [A statement's search for an offer's details had no bound](retention/search-for-an-offers-details-has-no-bound.md) | fixed |
 | [The second return of a batch was too old](retention/second-return-of-a-batch.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |

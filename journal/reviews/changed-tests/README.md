@@ -88,6 +88,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: round two](round-two.md).
 - [Tests changed for the verdicts of rules 3](rules-3.md).
 - [Tests that changed with the checks of a change of the voters](safe-growth.md). Five tests made a change that is now refused. Each does as the refusal says, and keeps its faults and its checks.
+- [Three new scenarios of stragglers were changed after they failed](scenarios-of-stragglers.md).
 - [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
 - [Fault seed 10809 is expected to fail](seed-10809.md).
