@@ -20,6 +20,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | open |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
+| [Four scenarios of links fail on some seeds](consensus/scenarios-of-links-that-fail.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
@@ -343,6 +344,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
 | [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [A restored leader with a rival of a closing block never catches up](consensus/rival-of-a-closing-block.md) | fixed |
+| [Four scenarios of links fail on some seeds](consensus/scenarios-of-links-that-fail.md) | open |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [A busy moment made a gateway hold its members back for seconds](consensus/short-queue-throttles-a-gateway.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
