@@ -181,3 +181,7 @@ The replicas ran on 2.77, 3.25, 4.78, 4.73, 3.31, 4.13, 4.36 cores.
 Their execution threads ran + waited for a core: 0.48 + 0.06, 0.45 + 0.07, 0.66 + 0.16, 0.61 + 0.17, 0.57 + 0.04, 0.58 + 0.14, 0.74 + 0.09.
 Idle cores of each machine: 2.7, 2.8, 1.0, 1.3, 3.2, 2.1, 1.9.
 Stolen cores of each machine: 1.7, 0.8, 0.8, 0.1, 0.2, 0.5, 0.4.
+
+## The build that landed
+
+The questions: without the early catch-up, are 700,000 a second held, and what is carried at a million and at two million? What does a killed gateway cost 10,000 members at 200,000 a second, beside 0.4.0 on the same machines?
