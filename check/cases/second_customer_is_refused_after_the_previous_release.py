@@ -3,6 +3,7 @@
 
 What happens: the second is taken for a corrected copy, and is refused. With --control its MsgId is its own.
 Release 0.2.0 recorded no customer, so it must be refused, and be paid under a new MsgId as the refusal advises.
+Its rows are those of the refused message, so that takes --again.
 """
 
 from files_kit import CONTROL, Office, credit, iban, pain_001, verdict
@@ -13,5 +14,5 @@ office.send_by_previous(pain_001("1", iban(8), "ALPHDEFF", [credit("5.00", 201, 
 second = pain_001("2" if CONTROL else "1", iban(9), "ALPHDEFF", [credit("5.00", 201, 2)])
 code, said = office.send("file", second, 1, "--late")
 assert CONTROL or (code, office.gained(201)) == (4, 500) and "new name" in said
-office.sent("file", second.replace("<MsgId>1", "<MsgId>2"), 1, "--late")
+office.sent("file", second.replace("<MsgId>1", "<MsgId>2"), 1, "--late --again")
 verdict(office.gained(201) != 1000 and "the second customer's message cannot be paid")

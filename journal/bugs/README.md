@@ -21,6 +21,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
 | [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
 | [Four scenarios of links fail on some seeds](consensus/scenarios-of-links-that-fail.md) | open |
+| [Timed scenarios of members fail on some seeds](consensus/scenarios-of-members-that-fail.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
@@ -32,6 +33,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
+| [A voter goes back to the old timeline during a recovery](recovery/voter-goes-back-to-the-old-timeline.md) | open |
 | [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
 | [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
 | [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
@@ -345,6 +347,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [A restored leader with a rival of a closing block never catches up](consensus/rival-of-a-closing-block.md) | fixed |
 | [Four scenarios of links fail on some seeds](consensus/scenarios-of-links-that-fail.md) | open |
+| [Timed scenarios of members fail on some seeds](consensus/scenarios-of-members-that-fail.md) | open |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [A busy moment made a gateway hold its members back for seconds](consensus/short-queue-throttles-a-gateway.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
@@ -364,6 +367,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
 | [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | fixed |
+| [A claim of rows that is past retention refuses a new file](files/claim-of-rows-past-retention.md) | fixed |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
 | [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | fixed |
@@ -572,6 +576,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
 | [Two restored machines bore each other out, and lost a payment](recovery/two-restored-machines.md) | fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
+| [A voter goes back to the old timeline during a recovery](recovery/voter-goes-back-to-the-old-timeline.md) | open |
 
 ## Retention
 

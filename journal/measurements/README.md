@@ -22,6 +22,7 @@ Each page names the commits that ran. [Performance](../../docs/performance.md) h
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
 - [Seven replicas on one disk](seven-replicas-on-one-disk.md). The seconds of `aged` and `rebuild` come from a virtual disk that takes about 8 GB of new blocks quickly, and then 450 to 500 MB/s. Seven replicas need 430 before any snapshot, and almost none of that is waste. With data in memory, a rebuild's longest wait is 388 ms.
 - [Short blocks and the table verifier](short-blocks-and-tables.md). Against `ce20f80f`, signed load and the others' wait beside a file are better, a million with references is worse in two runs of three, and the peak is unchanged.
+- [The work on speed beside release 0.4.0, on one machine](speed-beside-0-4.md). Ten cases of `59f1f8d7` and `2caee471`, alternately, on a quiet machine. Failures cost less, the daily peak is unchanged, and a crowd and a flood have become worse.
 - [From the baseline to the floor, and to a million a second](speed.md). One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation.
 - [Where the last five milliseconds go, and whose the tail is](tail.md). Indexes are written and files freed a little at a time, freed memory is kept, the log writes over zeros, and senders write to their own sockets.
 - [The lanes' loop, the lean executor and the deeper pipeline, against 0.3.0](the-lane-loop-and-the-lean-executor.md). Signed offers take a follower 1.5 cores in place of 2.7, and 10,000 members at 300,000 a second wait 0.5 to 0.7 s in place of 12. Every latency target is still missed.

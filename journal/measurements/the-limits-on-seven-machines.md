@@ -185,3 +185,91 @@ Stolen cores of each machine: 1.7, 0.8, 0.8, 0.1, 0.2, 0.5, 0.4.
 ## The build that landed
 
 The questions: without the early catch-up, are 700,000 a second held, and what is carried at a million and at two million? What does a killed gateway cost 10,000 members at 200,000 a second, beside 0.4.0 on the same machines?
+
+These are single runs of `a755c9dc`, with 4 cores for each site's members. Some of these hosts had an older processor than those of the runs above, so the runs cannot be compared closely. Every request was answered, and no answer was wrong.
+
+### The national load
+
+It offered 200,000 a second until 5 s, 700,000 until 29 s, a million until 41 s, and two million until 47 s. **No target was met.**
+
+| Offered | Answered | Median p99 of 100 ms, over the sites | Leader | Not serving |
+|--:|--:|--:|---|---|
+| 200,000 | all | 158 to 247 | 3 | |
+| 700,000, from 8 to 24 s | 665,000 to 716,000 | 322 to 703 | 3 | |
+| 700,000, from 24 s | 577,000 | 402 to 5,591 | 3 | 1 and 5 |
+| 1,000,000 | 496,000 to 758,000 | seconds | 3 | 1, 3 and 5, for a time |
+| 2,000,000 | 381,000 to 539,000 | seconds | 3 | likewise |
+
+The lead stayed in place until the load ended, but members still moved 38,700 times, and the longest wait was 60 s. What began at 24 s, before the load rose, was not traced.
+
+| Site | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Stolen cores: mean | 1.1 | 0.5 | 0.5 | 0.1 | 0.6 | 0.7 | 0.2 |
+| Stolen cores: worst second | 2.7 | 1.5 | 1.7 | 0.4 | 1.0 | 1.4 | 0.5 |
+| The probe's p99 | 161 | 540 | 138 | 215 | 136 | 191 | 263 |
+
+#### Where the time goes at 700,000, from 18 s
+
+Replica 3 led, and cut 317 blocks. Cells with two figures are the median / p99, in ms.
+A step that had not ended 2 s after the watch counts as inf.
+
+From the cut until a replica:
+
+|  | Half of them | All but one | The last | The network's limits |
+|---|--:|--:|--:|--:|
+| has the block | 32.3 / 49.5 | 41.4 / 60.3 | 51.6 / 73.4 | 27 / 37 / 46 |
+| has executed it | 48.4 / 94.6 | 60.4 / 114.8 | 72.2 / 141.4 | 27 / 37 / 46 |
+| has voted | 51.1 / 96.0 | 65.4 / 127.3 | 77.4 / 176.7 | 27 / 37 / 46 |
+| knows that it is final | 91.4 / 130.8 | 98.9 / 142.3 | 104.5 / 146.1 | 60 / 65 / 77 |
+
+A batch's wait, and what each step adds to the network's limit:
+
+| Replica | Limit | Batch at its gateway | To the cut | Block's way | Execute | Then to vote | A write and sync | Votes' way | Cut to final | Answer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 101.8 | 169.4 / 642.9 | 22.7 / 495.1 | 5.9 / 27.8 | 16.8 / 62.0 | 2.4 / 21.4 | 3.4 / 20.3 | 2.7 / 16.5 | 37.5 / 72.1 | 1.6 / 6.7 |
+| 1 | 81.3 | 143.7 / 312.1 | 19.5 / 188.1 | 4.6 / 22.6 | 12.5 / 30.5 | 1.2 / 11.1 | 1.9 / 12.9 | 3.2 / 28.4 | 38.4 / 87.1 | 1.2 / 6.3 |
+| 2 | 84.1 | 137.1 / 604.0 | 21.4 / 479.3 | 4.6 / 23.9 | 13.4 / 32.9 | 1.6 / 11.2 | 2.5 / 13.7 | 2.7 / 16.4 | 26.4 / 77.3 | 1.4 / 4.6 |
+| 3 | 53.5 | 119.6 / 320.5 | 22.9 / 239.8 | 0.0 / 0.0 | 29.4 / 80.5 | 8.2 / 43.9 | 5.1 / 25.8 | 3.7 / 35.1 | 34.2 / 77.3 | 3.4 / 16.1 |
+| 4 | 92.0 | 140.0 / 491.6 | 18.6 / 374.7 | 4.3 / 22.5 | 13.0 / 58.9 | 1.8 / 9.5 | 2.8 / 12.6 | 2.2 / 15.0 | 23.8 / 48.8 | 1.2 / 4.1 |
+| 5 | 86.4 | 153.8 / 609.1 | 25.3 / 486.5 | 7.5 / 30.1 | 23.5 / 110.6 | 3.8 / 63.2 | 4.4 / 31.5 | 4.9 / 25.9 | 34.7 / 82.7 | 2.0 / 15.8 |
+| 6 | 114.0 | 161.4 / 629.3 | 17.9 / 491.3 | 3.8 / 24.7 | 10.4 / 54.0 | 0.9 / 7.7 | 1.7 / 9.9 | 1.6 / 14.2 | 24.2 / 50.4 | 1.0 / 3.2 |
+
+In cores. A thread that does none of these waits for a message or a timer:
+
+| Threads | Computing | In the kernel | Waiting for a core | Waiting for the disk |
+|---|--:|--:|--:|--:|
+| a replica: all | 2.59 | 0.91 | 2.60 | 0.13 |
+| a replica: archive | 0.37 | 0.27 | 0.18 | 0.00 |
+| a replica: clients | 0.45 | 0.14 | 0.89 | 0.00 |
+| a replica: execution | 0.53 | 0.05 | 0.08 | 0.00 |
+| a replica: stage | 0.47 | 0.04 | 0.49 | 0.00 |
+| a replica: replica | 0.28 | 0.06 | 0.20 | 0.00 |
+| a replica: feeds | 0.24 | 0.02 | 0.12 | 0.00 |
+| a replica: peers | 0.10 | 0.09 | 0.21 | 0.00 |
+| a replica: log | 0.02 | 0.11 | 0.10 | 0.09 |
+| a replica: snapshots | 0.05 | 0.06 | 0.08 | 0.04 |
+| a replica: prefault | 0.00 | 0.04 | 0.02 | 0.00 |
+| a replica: reads | 0.04 | 0.01 | 0.13 | 0.00 |
+| a replica: admin | 0.02 | 0.02 | 0.03 | 0.00 |
+| a replica: chores | 0.01 | 0.01 | 0.07 | 0.00 |
+
+The replicas ran on 3.36, 3.32, 3.32, 4.53, 3.29, 3.81, 2.89 cores.
+Their execution threads ran + waited for a core: 0.55 + 0.11, 0.53 + 0.06, 0.54 + 0.07, 0.78 + 0.09, 0.52 + 0.09, 0.62 + 0.11, 0.49 + 0.05.
+Idle cores of each machine: 2.4, 3.4, 3.1, 1.5, 3.0, 2.1, 3.7.
+Stolen cores of each machine: 1.0, 0.1, 0.3, 0.1, 0.6, 0.7, 0.1.
+
+#### What stands in the way
+
+The long tail among the replicas is gone: the last has voted after 77 / 177 ms, against 380 / 2,023 before. **The leader is now the slowest to execute.** Its applying thread runs or waits for a core 87% of the time, against about 60% elsewhere, and its machine has the fewest idle cores.
+So a queue stands in front of the cut, where batches wait 20 ms and up to 500, and that raises the send interval to its most. A member's latency is then three to five times the network's limit. The next steps are to take the members off the leader's machine, and to keep the send interval from following so short a queue.
+
+### A killed gateway among 10,000 members
+
+At 200,000 a second, replica 1 was killed after 10 s, and its 1,430 members moved. The two builds ran one after the other on the same machines.
+
+| | Longest wait, by site | Stolen cores at replicas 0 to 5 |
+|---|---|---|
+| 0.4.0 | 453, **1,148**, 401, **916**, 441, 460, 428 | 0.8, 0.1, 0.7, 0.2, 0.4, 2.3 |
+| `a755c9dc` | 345, 534, 300, 360, 236, 495, 329 | 1.6, 0.1, 2.3, 0.4, 0.4, 0.2 |
+
+The probe's p99 was 107 to 148 beside the first, and 87 to 187 beside the second. So the target of 600 ms is met where each replica has its own cores, in this one run.

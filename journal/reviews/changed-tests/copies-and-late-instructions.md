@@ -21,3 +21,5 @@ A second reader compared each case with its old form, and ran none. Every sum th
 - **The three cases that date their JSON a minute ahead have a weaker promise too.** They showed that a hub with a true clock is paid at once after a recovery, and it now gets 409 for a minute. That cannot hold together with `fast_hub_clock_lets_a_refused_instruction_settle.py`, so the old cases were wrong.
   But none of the three shows that JSON with a true clock is paid without the option once that minute is over.
 - **The cases that send through `files_kit.py` no longer send as a user does.** If the guard against copies refused an honest repeat under the same name, they would not notice. Only the three cases that set `vouches = False` would.
+
+Later, `second_customer_is_refused_after_the_previous_release.py` also came to need `--again`, since it sends a refused message's rows under a new name. Nobody else has read that change.

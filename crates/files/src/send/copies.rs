@@ -41,7 +41,11 @@ impl Run<'_> {
         if must_be_new && self.is_anothers(yesterday, newest).await? {
             return Ok(false);
         }
-        let is_own = self.try_claim(claim::of_content(today, &self.name())).await?.is_some();
+        let is_own = match self.try_claim(claim::of_content(today, &self.name())).await {
+            // Another file's claim is past retention, and goes on guarding these rows.
+            Err(Error::TooOld) if !must_be_new => false,
+            claimed => claimed?.is_some(),
+        };
         Ok(is_own || !must_be_new || !self.is_anothers(today, newest).await?)
     }
 

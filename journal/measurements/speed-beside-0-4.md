@@ -1,0 +1,22 @@
+# The work on speed beside release 0.4.0, on one machine
+
+**Summary:** Ten cases of `59f1f8d7` and `2caee471`, alternately, on a quiet machine. Failures cost less, the daily peak is unchanged, and a crowd and a flood have become worse.
+
+The machine had 32 cores of an AMD EPYC without AVX-512 IFMA, and the builds were as shipped. [The flags](release-0-4.md) are those of 0.4.0's cases. No answer was wrong or missing.
+`2caee471` still had [the early catch-up](../decisions/majority-pace.md#what-failed-and-wrong-guesses), and lacked the last fixes to thin links. Times are in ms, and the share of CPU time that the host withheld is given where it passed 5%.
+
+| Case | 59f1f8d7 | 2caee471 | Target |
+|---|---|---|--:|
+| The daily peak: p99 | 144, 132, 131 | 132, 152 (13%), 131 | 130 |
+| Its whole payments: p99 | 286, 272, 271 | 272, 294 (13%), 270 | 270 |
+| Its cores | 2.49, 2.50, 2.45 | 2.48, 2.40, 2.44 | 1.6 |
+| 10,000 members at 300,000 a second: p99 | 865 (6%), 381, 496 | **1,165, 1,143, 462** | 230 |
+| A step to a million: p99 | 147, 149, 146 | 156 (8%), 148, 146 | 135 |
+| A flood: the others' p99 | 216 (8%), 197, 194 | **411, 267, 227** | 150 |
+| The leader is killed: longest | 390, 393, 397 | 405, 416, 374 | 350 |
+| The leader is silent: longest | 493, 496 (6%), 452 | 436, 438, 466 | 420 |
+| A gateway is silent: longest | 477, 473, 475 | 426, 487, 407 | 380 |
+| A gateway is starved: longest | 519, 855, 696 | 485, 520, 558 | 600 |
+| Its p99 | 260, 624, 309 | 301, 322, 222 | 250 |
+| A crowd's gateway is killed: longest | 2,947, 2,252 (7%), 1,411 | 721, 938, 1,319 | 600 |
+| A large member's gateway is killed, over real TCP: longest | 884, 897, 883 | 276, 293, 262 | 600 |
