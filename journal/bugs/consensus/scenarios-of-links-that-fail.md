@@ -4,13 +4,13 @@
 
 ## How it showed
 
-The scenarios ran on other seeds at `5b39229f8`. That sweep had reached about seed 10 when this page was written. Only `three_slow…` had run on all of 0 to 20. We did not run these seeds before the work on [thin links](../../decisions/thin-links.md), so any of the three `fitness` failures may be a regression.
+The scenarios ran on other seeds at `5b39229f8`. CI then ran all of 1 to 20. We did not run these seeds before the work on [thin links](../../decisions/thin-links.md), so any of the three `fitness` failures may be a regression.
 
 | Test | Seed | Figure | Limit |
 |---|---|---|---|
-| `spread::a_replica_that_catches_up_at_a_million_keeps_the_others_within_their_target` | 1 | the replica does not serve after 6 s | it serves |
+| `spread::a_replica_that_catches_up_at_a_million_keeps_the_others_within_their_target` | 1, 13 | the replica does not serve after 6 s | it serves |
 | `fitness::three_slow_replicas_give_way_one_after_another` | 18 | the third slow replica still leads after 15 s in office | a fast one leads |
-| `fitness::an_overload_of_all_links_moves_the_lead_once_at_most` | 8, 9 | 2 terms begin | 1 |
+| `fitness::an_overload_of_all_links_moves_the_lead_once_at_most` | 8, 9, 12, 13, 14, 16 | 2 terms begin | 1 |
 | `fitness::a_leader_with_a_slow_uplink_gives_way` | 8 | 1 term begins in the 20 s after it gave way | 0 |
 
 ## Cause

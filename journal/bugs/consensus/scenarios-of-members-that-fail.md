@@ -9,7 +9,7 @@
 | Scenario | Figure | Limit |
 |---|--:|--:|
 | `members_stay_where_they_are_while_every_replica_is_starved` | 44 to 55 members move | 42 |
-| `the_others_do_not_notice_how_many_members_flood` | 291 ms | 250 |
+| `the_others_do_not_notice_how_many_members_flood` | 291 and 256 ms | 250 |
 
 **Cause:** In the first, every move is away from the leader's gateway, for silence, at the first stalls. By calculation, a batch that arrives early in a stall of 90 ms is read at its end, and its keep-alive falls into the next stall, which makes over 170 ms.
 Seven of the new rules of the client and the gateway were switched off one at a time. Only the probe for a lost packet changed the counts, and other seeds then failed. A gateway that answered the first read after a stall with a keep-alive should end it.
