@@ -20,3 +20,18 @@ The machine had 32 cores of an AMD EPYC without AVX-512 IFMA, and the builds wer
 | Its p99 | 260, 624, 309 | 301, 322, 222 | 250 |
 | A crowd's gateway is killed: longest | 2,947, 2,252 (7%), 1,411 | 721, 938, 1,319 | 600 |
 | A large member's gateway is killed, over real TCP: longest | 884, 897, 883 | 276, 293, 262 | 600 |
+
+## Without the early catch-up
+
+`b385fea5`, from before the work on speed, then alternated with `a755c9dc` and [four switches](../../experiments/regression-switches.patch), each of which takes one change back. The machine was of the same kind.
+
+| Case | b385fea5 | a755c9dc | With one change taken back |
+|---|---|---|---|
+| The crowd: p99 | 504, 506, 759 (12%) | 428, 434, 789 | The priority: 331, 374, 480 (7%). The backoff: 427, 1,424, 1,086 (10%). Half the depth: 1,062, 1,105, 2,050 (9%) |
+| A flood: the others' p99 | 210, 216, 240 | **303, 243, 326** | The lanes' backlogs: 230, 416, 299. The priority: 259, 238 (8%), 225 |
+| 1% of packets are lost: p99 | 183, 165, 2,360 (7%) | 160, 361, 158 | |
+| A follower loses 5% of packets of 1,500 bytes, at 20,000 a second: longest | | **879, 649,** 380 | |
+| The leader does | | 310, 247, 298 | |
+
+So the crowd is no longer worse, and the backoff and the depth, which we had suspected, both help it. The flood is still worse. **Where seven replicas share their cores, the applying threads' priority seems to cost both,** though the ranges overlap.
+The lossy follower took 334 ms in one run before the work on parity, on another machine, so that may be a regression too.
