@@ -835,6 +835,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A merge filled the reserve, and stopped every replica](storage/merge-fills-the-reserve.md) | fixed |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
 | [A replica at a quota on inodes stopped again and again](storage/quota-on-inodes.md) | fixed |
+| [The repair of a new segment forgot which ids its lost block does not have](storage/repair-forgets-what-a-lost-block-lacks.md) | fixed |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 | [A start loaded all ids into memory, or opened every segment](storage/start-loads-all-ids.md) | fixed |

@@ -5,6 +5,8 @@
 
 use std::{collections::BTreeMap, io};
 
+use kestrel_types::{Height, RulesVersion};
+
 use super::{
     History,
     files::Serial,
@@ -65,6 +67,31 @@ impl<D: Disk> History<D> {
             Err(failure) => self.put_off_merge(serial, failure)?,
         }
         Ok(true)
+    }
+
+    /// Gives a damaged segment a parent if it has none, so that lookups can still pass over the blocks that it loses.
+    /// Its own index does not outlast its repair.
+    pub(super) fn preserve_index(&mut self, damaged: Serial) -> io::Result<()> {
+        let catalog = self.shared.catalog.read();
+        let found = catalog.segments_from(Height(0)).find(|it| it.summary.serial == damaged);
+        let Some(summary) = found.map(|it| it.summary) else { return Ok(()) };
+        let Some(child) = merge::orphan(&catalog, summary.first) else { return Ok(()) };
+        drop(catalog);
+        // An index of release 0.2.0 lacks the references of fundings.
+        let (reader, ends) = (self.reader(), [summary.first, summary.last]);
+        let mut blocks = ends.into_iter().filter_map(|height| reader.visit().stored(height).ok());
+        if !blocks.any(|it| it.header.rules >= RulesVersion::V3) {
+            return Ok(());
+        }
+        let (serial, salt) = (self.take_serial(), self.manifest.owner.salt);
+        let written = Merge::new(&self.shared, serial, 1, &[child]).and_then(|mut merge| {
+            while !merge.write_slice()? {}
+            merge.publish(&self.shared.disk, salt).map_err(|error| (serial, error))
+        });
+        match written {
+            Ok((skip, bytes)) => self.adopt(skip, bytes),
+            Err(failure) => self.put_off_merge(serial, failure),
+        }
     }
 
     /// The most that the running merges have yet to write.

@@ -2,8 +2,11 @@
 
 use std::{io, ops::RangeInclusive};
 
-use kestrel_store::{Disk, File, History, HistoryOptions, SimDisk, history::Unavailable};
-use kestrel_types::{Height, MemberId, PaymentId};
+use kestrel_store::{
+    Disk, File, History, HistoryOptions, SimDisk,
+    history::{PaymentName, PaymentQuery, Unavailable},
+};
+use kestrel_types::{Height, MemberId, PaymentId, Place};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -331,5 +334,33 @@ fn no_id_is_hidden_by_any_mix_of_gaps_repairs_recoveries_and_restarts() {
             }
             check(&history, &chains[chain]);
         }
+    }
+}
+
+#[test]
+fn a_search_passes_a_block_that_a_sealed_segment_has_lost_before_it_had_a_parent() {
+    let (chain, disk) = (chain(14, 14), SimDisk::new());
+    let mut history = aged(&disk, options(0), &chain);
+    settle(&mut history);
+    let first = "history-0000000000.blocks";
+    disk.flip_bit(first, 8 * disk.open(first).unwrap().size().unwrap() / 2);
+    history = History::open(disk.clone(), options(0)).unwrap();
+    let lost =
+        (1..=4).map(Height).find(|it| history.read_repairing(*it).unwrap().is_none()).unwrap();
+    history.sync().unwrap();
+
+    for history in [history, History::open(disk.clone(), options(0)).unwrap()] {
+        let search = |payer, id| {
+            history.reader().find_payments(PaymentQuery {
+                reader: payer,
+                name: PaymentName::Id(id),
+                payer: Some(payer),
+                from: Place::default(),
+                with_notices: true,
+            })
+        };
+        assert!(new_ids().all(|id| search(MemberId(1), id).unwrap().entries.is_empty()));
+        let (payer, id, _) = used_ids(&chain).find(|it| it.2 == lost).unwrap();
+        assert_eq!(search(payer, id).err(), Some(Unavailable::Missing(lost)));
     }
 }

@@ -96,6 +96,16 @@ pub(in crate::history) fn plan(catalog: &Catalog, level: u8, fanout: usize) -> O
     }
 }
 
+/// The sealed segment that begins at this height as an only child, unless it has a parent.
+pub(in crate::history) fn orphan(catalog: &Catalog, first: Height) -> Option<Child> {
+    let child = candidates(catalog, 1, first).next().filter(|it| it.first == first)?;
+    catalog
+        .skips
+        .runs(1)
+        .all(|run| *run.end() < first.0 || *run.start() > child.last.0)
+        .then_some(child)
+}
+
 /// An error, and the file that it is about.
 pub(in crate::history) type Failure = (Serial, io::Error);
 
