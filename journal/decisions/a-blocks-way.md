@@ -82,6 +82,7 @@ These are from the first run, which was built without inlining across units. Its
 | `SCHED_BATCH` for all others than those | 2,451; 1,537 | 0.21 |
 
 A core of its own needs no privilege, but replicas that share a machine would have to agree on their cores. The variants that raise the stages too gain little, since those then preempt the applying thread as before. That may be why [priorities lost earlier](../measurements/national-at-full-size.md#without-the-disk).
+Where seven replicas share 32 cores, [the priority cost a crowd and a flood](../measurements/speed-beside-0-4.md#without-the-early-catch-up) about a fifth of their p99, in three runs each. So a replica that listens for its peers on loopback does not raise it.
 In the second run, nice -5 for the protocol, the peers and the log as well cut their waits from 0.75 to 0.61 cores, which is within its noise. It was not built.
 
 - **Our first bound on the mixed lists was a million offers in all.** An overload passes that, so the gain went when it was most needed. Four million took 0.85 s to split in one block. The bound is now on the offers whose deadlines lie within 65 ms.

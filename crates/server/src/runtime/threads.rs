@@ -4,7 +4,7 @@
 //! block. While blocks are small, the protocol's thread and execution's mostly sleep: see
 //! [`Inbox`](crate::peers::inbox) and [`Executor`].
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{net::SocketAddr, sync::Arc, thread, time::Duration};
 
 use kestrel_net::mailbox::Mailbox;
 use kestrel_node::{LogWorker, Node, Prober, Work, Worker};
@@ -21,8 +21,13 @@ use crate::{
     setup::vmclock::VmClock,
 };
 
-/// Starts the threads. They run until the process ends.
-pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: &Arc<Dispatcher>) {
+/// Starts the threads of a replica that listens for its peers at `address`. They run until the process ends.
+pub(crate) fn start(
+    node: Node<RealDisk>,
+    vmclock: Option<VmClock>,
+    address: SocketAddr,
+    dispatcher: &Arc<Dispatcher>,
+) {
     let Node { replica, log, mut execution, archive, resolver, snapshots, history, .. } = node;
     let outlet = dispatcher.clone();
     let streams = execution.stream_to(Arc::new(move |event| outlet.route(Work::Replica(event))));
@@ -31,7 +36,9 @@ pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: 
     let lent = executor.clone();
     spawn("log", dispatcher, move |dispatcher| keep_log(log, &lent, dispatcher));
     spawn("execution", dispatcher, move |dispatcher| {
-        raise_priority();
+        if has_core_to_spare(address, cores()) {
+            raise_priority();
+        }
         executor.serve(dispatcher)
     });
     spawn("archive", dispatcher, |dispatcher| {
@@ -60,13 +67,18 @@ pub(crate) fn spawn(
     spawned.expect("the system allows a few threads");
 }
 
+/// On few cores the heartbeats would often have to share one with the applying thread. Replicas that reach each other
+/// by loopback share a machine, where each one's applying thread would outrank all threads of the others.
+fn has_core_to_spare(address: SocketAddr, cores: usize) -> bool {
+    cores >= SPARE_CORES_FROM && !address.ip().to_canonical().is_loopback()
+}
+
 /// Lets the calling thread keep its core against the threads that it wakes and the members'. The rules are the one stage
 /// that no second thread can share. It does nothing unless `RLIMIT_NICE` allows it, as the shipped service does.
 fn raise_priority() {
     /// Nine times the weight of another thread.
     const NICE_STEP: i32 = 10;
-    // On fewer cores the heartbeats would often have to share its own.
-    if cfg!(target_os = "linux") && cores() >= SPARE_CORES_FROM {
+    if cfg!(target_os = "linux") {
         _ = getpriority_process(None).and_then(|nice| setpriority_process(None, nice - NICE_STEP));
     }
 }
@@ -93,5 +105,18 @@ fn work<W: Worker>(
     let (mut rounds, mut jobs) = (Rounds::new(name, worker, dispatcher), Vec::new());
     loop {
         jobs = mailbox.collect(rounds.run(jobs, dispatcher));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_applying_thread_outranks_no_other_replicas_threads() {
+        let is_raised = |address: &str, cores| has_core_to_spare(address.parse().unwrap(), cores);
+        assert!(is_raised("0.0.0.0:7000", 8) && is_raised("10.0.0.1:7000", 4));
+        assert!(!is_raised("127.0.0.1:7000", 32) && !is_raised("[::1]:7000", 32));
+        assert!(!is_raised("10.0.0.1:7000", 3));
     }
 }
