@@ -380,6 +380,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
 | [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
+| [Three kinds of copy were paid, although the files showed what they were](files/evident-copies-were-paid.md) | fixed |
 | [A message that was exported again a day later was paid again](files/exported-again-a-day-later.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | fixed |
@@ -514,6 +515,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A cut raised the floor over its own new blocks](recovery/cut-raises-the-floor.md) | fixed |
 | [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | fixed |
 | [A cut undoes the revocation of the key that it names](recovery/cut-undoes-the-revocation-of-the-key-that-it-names.md) | fixed |
+| [A refused instruction settled after an outage of over a day](recovery/date-in-doubt-hides-a-recovery.md) | fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | fixed |

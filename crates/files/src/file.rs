@@ -113,6 +113,13 @@ pub struct Due {
 }
 
 impl Due {
+    /// By then its day has ended in every zone.
+    pub(crate) fn ends(&self) -> Timestamp {
+        self.time
+            .saturating_add(jiff::SignedDuration::from_hours(14 + 24 + 12))
+            .unwrap_or(self.time)
+    }
+
     /// Fails unless it has come by `now`.
     pub fn check(&self, now: Timestamp) -> Result<(), FileError> {
         let Self { time, line, written, .. } = self;
@@ -223,6 +230,13 @@ impl PaymentFile {
     /// Whether it is one instruction in JSON, which has no name to claim.
     pub(crate) fn is_json(&self) -> bool {
         self.format == "json"
+    }
+
+    /// From when on the history must be retained to show an earlier run. A bank that exports a message again may renew the
+    /// time of its making, and leaves its day of settlement.
+    pub(crate) fn recognised_since(&self) -> Option<Timestamp> {
+        let settled = self.due.as_ref().filter(|it| it.day.is_some()).map(Due::ends);
+        self.created.map(|created| settled.map_or(created, |it| it.min(created)))
     }
 
     /// Whether it could pay twice, and so has its name claimed. An offer can end only once.

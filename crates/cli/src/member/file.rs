@@ -93,7 +93,7 @@ struct Vouched {
     /// paid may be paid again.
     #[arg(long)]
     late: bool,
-    /// Pay rows with no ids although a file of another name has had the very same rows in the last 20 hours.
+    /// Pay rows with no ids although a file of another name has had them: in the last 20 hours, for the same day of execution, or beside a row that is recorded.
     #[arg(long)]
     again: bool,
     /// Pay a file that is older than the recovery which began this timeline. A row that was refused before it may

@@ -46,12 +46,12 @@ pub(super) fn in_future(created: Timestamp) -> SendError {
 
 /// The checked token of the last block that is past retention, if the file was made after it.
 async fn since(client: &Client, file: &PaymentFile) -> Result<ReadToken, SendError> {
-    match client.token_before(ledger_time(file.created.unwrap_or_default())).await {
+    match client.token_before(ledger_time(file.recognised_since().unwrap_or_default())).await {
         Err(Error::TooOld) => {}
         since => return Ok(since?),
     }
     let retained = time(first_retained(client).await?.time);
-    let why = match file.created {
+    let why = match file.recognised_since() {
         Some(created) => format!(
             "the file may date from {created:.0}, but the ledger recognises only payments since {retained:.0}, so \
              it could be paid twice. If your records show that it was not sent before then, give --late"

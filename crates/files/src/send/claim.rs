@@ -181,6 +181,11 @@ pub(super) fn of_upgrade() -> Operation {
     claim(PaymentId::from_name("upgraded\0names"), "files have names".into())
 }
 
+/// A claim whose answer shows that the ledger's date above this height is not in doubt, and its id.
+pub(super) fn of_known_date(height: Height) -> (PaymentId, Operation) {
+    (PaymentId::from_name(&format!("dated\0{height}")), nothing("date is known".into()))
+}
+
 /// The name under which release 0.3.0 claimed the ids of a message's rows that are like this one.
 pub(super) fn likeness(file: &PaymentFile, item: &Item) -> Option<String> {
     let Item { action, origin, names, .. } = item;
@@ -223,16 +228,18 @@ pub(super) fn of_late_run(name: &str) -> (u64, Seq, Operation) {
     (LATE_CLIENT, Seq(seq + 1), nothing("late file".into()))
 }
 
-/// The id of the claim that these rows, in any order, were first sent on this day of the ledger's under the name that
-/// it holds.
-pub(super) fn content_id(file: &PaymentFile, day: u64) -> PaymentId {
+/// The id of the claim that the rows with no ids, in any order, were first sent under the name that it holds. That was
+/// on this day of the ledger's, or with none for the day that they state.
+pub(super) fn content_id(file: &PaymentFile, day: Option<u64>) -> PaymentId {
     // A message's details hold its name, and its other texts are among those that are written.
     let details = |it: &Item| {
         String::from_utf8_lossy(if file.is_csv() { &it.details } else { &[] }).into_owned()
     };
     let row = |it: &Item| digest([&it.origin.written, &amount(it), &details(it)]);
-    let mut rows = Vec::from_iter(file.items.iter().map(row));
+    let mut rows =
+        Vec::from_iter(file.items.iter().filter(|it| it.origin.source.is_made()).map(row));
     rows.sort_unstable();
+    let day = day.map(|it| it.to_string()).unwrap_or_default();
     PaymentId::from_name(&format!("content\0{}\0{day}", digest(rows)))
 }
 

@@ -2,9 +2,7 @@
 //! and a recent file under a new name. See `journal/decisions/copies-of-files.md`.
 
 use kestrel_client::{Error, Freshness};
-use kestrel_types::{
-    FILE_HASH_BITS, FILE_NAMES_MAX, Header, NAMES_CLIENT, PaymentId, RulesVersion, Seq,
-};
+use kestrel_types::{FILE_HASH_BITS, FILE_NAMES_MAX, Header, NAMES_CLIENT, RulesVersion, Seq};
 
 use super::{Run, claim};
 
@@ -29,35 +27,56 @@ impl Run<'_> {
         if is_first && newest.next_rules >= RulesVersion::V5 {
             self.remember_name().await?;
         }
-        let has_only_its_name = is_customers && lacks_ids().all(|it| it);
-        Ok(!has_only_its_name || self.claim_content(&newest, is_first && !file.is_again).await?)
-    }
-
-    /// Claims the rows, unless they `must_be_new` and a file of another name has lately had them.
-    async fn claim_content(&mut self, newest: &Header, must_be_new: bool) -> Result<bool, Error> {
-        let day = newest.time.0 / DAY_US;
-        let [yesterday, today] =
-            [day.saturating_sub(1), day].map(|it| claim::content_id(self.file, it));
-        if must_be_new && self.is_anothers(yesterday, newest).await? {
+        let must_be_new = is_first && !file.is_again;
+        if !lacks_ids().any(|it| it) {
+            return Ok(true);
+        } else if must_be_new && self.has_recorded_row().await? {
             return Ok(false);
         }
-        let is_own = match self.try_claim(claim::of_content(today, &self.name())).await {
+        Ok(!is_customers || self.claim_content(&newest, must_be_new).await?)
+    }
+
+    /// Whether another file has sent a row that has an id of its own. It may then have sent those that have none.
+    async fn has_recorded_row(&self) -> Result<bool, Error> {
+        let items = &self.file.items;
+        let ids = self.ids_of((0..items.len()).filter(|at| !items[*at].origin.source.is_made()));
+        let found = self.find_many(ids, false).await?;
+        Ok(found.iter().any(|(at, it)| self.is_same(*at, &it.operation)))
+    }
+
+    /// Claims the rows with no ids, unless they `must_be_new` and a file of another name has had them: lately, or for the
+    /// day that they state.
+    async fn claim_content(&mut self, newest: &Header, must_be_new: bool) -> Result<bool, Error> {
+        let (file, today) = (self.file, newest.time.0 / DAY_US);
+        let mut days = vec![Some(today.saturating_sub(1)), Some(today)];
+        days.extend(file.due.as_ref().map(|_| None));
+        // A date that was long past when the file was made, as SEPA's for "at once" is, tells no payroll from the next.
+        let is_dated = file.due.as_ref().is_some_and(|it| file.created < Some(it.ends()));
+        let own = Some(today).filter(|_| !is_dated);
+        for day in days.into_iter().filter(|it| must_be_new && *it != own) {
+            if self.is_anothers(day, newest).await? {
+                return Ok(false);
+            }
+        }
+        let claim = claim::of_content(claim::content_id(file, own), &self.name());
+        let is_own = match self.try_claim(claim).await {
             // Another file's claim is past retention, and goes on guarding these rows.
             Err(Error::TooOld) if !must_be_new => false,
             claimed => claimed?.is_some(),
         };
-        Ok(is_own || !must_be_new || !self.is_anothers(today, newest).await?)
+        Ok(is_own || !must_be_new || !self.is_anothers(own, newest).await?)
     }
 
-    /// Whether this claim of the rows is recent, and is another name's.
-    async fn is_anothers(&self, id: PaymentId, newest: &Header) -> Result<bool, Error> {
+    /// Whether the [claim of the rows](claim::content_id) for this day is another name's, and still counts.
+    async fn is_anothers(&self, day: Option<u64>, newest: &Header) -> Result<bool, Error> {
+        let id = claim::content_id(self.file, day);
         let own = claim::of_content(id, &self.name());
         let Some(found) = self.find(id).await?.filter(|it| it.operation.inner() != own.inner())
         else {
             return Ok(false);
         };
         let (claimed, _) = self.client.header(Some(found.decision.place.height)).await?;
-        Ok(newest.time.0.saturating_sub(claimed.time.0) < COPY_WITHIN_US)
+        Ok(day.is_none() || newest.time.0.saturating_sub(claimed.time.0) < COPY_WITHIN_US)
     }
 
     /// Uses up a number for the file. The ledger's state keeps that, so a repeat is too old once the history does not.

@@ -106,7 +106,7 @@ impl Express {
     async fn send_by(&self, facts: Facts, file: &PaymentFile) -> Result<Option<Sent>, SendError> {
         let (client, common, start) = (&self.client, &self.common, self.client.token());
         check_paying_accounts(client, common, &file.items).await?;
-        let is_retained = file.created.is_some_and(|it| it > facts.floor.retained_from);
+        let is_retained = file.recognised_since() > Some(facts.floor.retained_from);
         // This rules nothing out, but an id that is retained still gets its outcome.
         let since = if is_retained { facts.floor.since } else { ReadToken(0) };
         let (operations, late, rules, recap) = Default::default();
@@ -294,7 +294,8 @@ impl Facts {
     fn suffice_for(&self, file: &PaymentFile) -> bool {
         let is_new = |created| {
             // One from the future is refused before it has claimed its name.
-            created > self.floor.retained_from.max(self.claimed_from)
+            created > self.claimed_from
+                && file.recognised_since() > Some(self.floor.retained_from)
                 && created < Timestamp::now() + LEAD_MAX / 2
         };
         let is_plain = !file.is_late && file.new_name.is_none();

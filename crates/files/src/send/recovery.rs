@@ -9,60 +9,82 @@ use std::{collections::HashSet, sync::Arc};
 use futures_util::{TryStreamExt, future::try_join_all};
 use jiff::{SignedDuration, Timestamp};
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{Header, Height, MemberId, Operation, PaymentId, Term, TimelineId};
+use kestrel_types::{
+    FILE_CLIENT, Header, Height, MemberId, Operation, PaymentId, ReadToken, Term, TimelineId,
+};
 use tokio::sync::{Mutex, OnceCell};
 
-use super::{Run, age, enquire::Lookup, floor::first_retained};
+use super::{Run, age, claim, enquire::Lookup, floor::first_retained};
 use crate::{lookup::Need, read::JSON_MARGIN};
 
 /// A block that keeps the date of an earlier one is at most so much later. No recovery is so quick.
 const INHERITED_MAX: SignedDuration = SignedDuration::from_millis(10);
 
+/// A date that is a day or more behind the clocks is in doubt. It runs on, and jumps once the operator has confirmed theirs.
+const DOUBTED_FROM: SignedDuration = SignedDuration::from_hours(23);
+
 /// What the beginning of a timeline may have lost.
 struct Recovery {
-    /// When the ledger went on.
+    /// When the ledger went on, or later if that is past retention.
     began: Timestamp,
     /// The offers to the member that were open then or are newer, by their payers and ids. They are listed once, so that
     /// the acceptance of any later offer needs no read.
     offers: OnceCell<HashSet<(MemberId, PaymentId)>>,
 }
 
-/// The recovery that began a timeline, unless that is past retention.
+/// The recovery that began a timeline.
 #[derive(Default)]
-pub(super) struct LastRecovery(Mutex<Option<(TimelineId, Option<Arc<Recovery>>)>>);
+pub(super) struct LastRecovery(Mutex<Option<(TimelineId, Arc<Recovery>)>>);
 
 impl LastRecovery {
-    async fn of(
-        &self,
-        client: &Client,
-        timeline: TimelineId,
-    ) -> Result<Option<Arc<Recovery>>, Error> {
+    async fn of(&self, client: &Client, timeline: TimelineId) -> Result<Arc<Recovery>, Error> {
         let mut known = self.0.lock().await;
         if let Some((_, recovery)) = known.as_ref().filter(|(of, _)| *of == timeline) {
             return Ok(recovery.clone());
         }
         let began = Box::pin(beginning(client, timeline)).await?;
-        let recovery = began.map(|began| Arc::new(Recovery { began, offers: OnceCell::new() }));
+        let recovery = Arc::new(Recovery { began, offers: OnceCell::new() });
         Ok(known.insert((timeline, recovery)).1.clone())
     }
 }
 
-/// The first date that the timeline has of its own. Its first blocks may keep that of the last block which it inherits.
-async fn beginning(client: &Client, timeline: TimelineId) -> Result<Option<Timestamp>, Error> {
+/// The first date that the timeline has from the clocks. Its first blocks may keep that of the last block which it
+/// inherits, and after a long outage further ones count on from there.
+async fn beginning(client: &Client, timeline: TimelineId) -> Result<Timestamp, Error> {
     let is_within =
         |it: &Header| it.term > Term(0) && TimelineId::of(it.cluster, it.term) == timeline;
-    let (first, (newest, _)) = (first_retained(client).await?, client.header(None).await?);
-    if is_within(&first) {
-        return Ok((first.height == Height(1)).then(|| age::time(first.time)));
-    } else if !is_within(&newest) {
+    let (first, newest) = (first_retained(client).await?, newest_dated(client, timeline).await?);
+    let date = |it: &Header| age::time(it.time);
+    if !is_within(&newest) {
         return Err(Error::Recovered);
     }
-    let (kept, _) = bisect(client, first, newest, is_within).await?;
-    let is_later = |it: &Header| age::time(it.time) > age::time(kept.time) + INHERITED_MAX;
+    // The first retained block may be one of those that keep a date.
+    let kept =
+        if is_within(&first) { first } else { bisect(client, first, newest, is_within).await?.0 };
+    let is_later = |it: &Header| date(it) > date(&kept) + INHERITED_MAX;
     if !is_later(&newest) {
         return Err(Error::Recovered);
     }
-    Ok(Some(age::time(bisect(client, kept, newest, is_later).await?.1.time)))
+    let (_, own) = bisect(client, kept, newest, is_later).await?;
+    let is_next_day = |it: &Header| date(it) > date(&own) + DOUBTED_FROM;
+    if is_next_day(&newest) {
+        let (before, after) = bisect(client, own, newest, is_next_day).await?;
+        if date(&after) > date(&before) + DOUBTED_FROM {
+            return Ok(date(&after));
+        }
+    }
+    Ok(date(&own))
+}
+
+/// The newest header, once its date is not in doubt. No claim is taken until then.
+async fn newest_dated(client: &Client, timeline: TimelineId) -> Result<Header, Error> {
+    let (newest, _) = client.header(None).await?;
+    if Timestamp::now() < age::time(newest.time) + DOUBTED_FROM {
+        return Ok(newest);
+    }
+    let (id, claim) = claim::of_known_date(newest.height);
+    _ = client.pay_from(FILE_CLIENT, timeline, ReadToken::of_parent(&newest), id, claim).await?;
+    Ok(client.header(None).await?.0)
 }
 
 /// The last header that is not so, and the first that is.
@@ -92,9 +114,7 @@ impl Run<'_> {
         if timeline == TimelineId::FIRST || file.after_recovery == Some(timeline) {
             return Ok(Vec::new());
         }
-        let Some(recovery) = self.common.recovery.of(self.client, timeline).await? else {
-            return Ok(Vec::new());
-        };
+        let recovery = self.common.recovery.of(self.client, timeline).await?;
         // JSON states a time with its offset, and is taken at its word. Otherwise every hub would be refused for a minute.
         let margin = if file.is_json() { JSON_MARGIN } else { SignedDuration::ZERO };
         if file.items[0].action.money().is_none() {
@@ -119,7 +139,7 @@ impl Run<'_> {
             let open: Vec<_> = pages.map_ok(|page| page.items).try_concat().await?;
             Ok::<_, Error>(open.into_iter().map(|it| (it.payer, it.id)).collect())
         };
-        let (suspects, began) = (recovery.offers.get_or_try_init(list).await?, recovery.began);
+        let (suspects, began) = (recovery.offers.get_or_try_init(&list).await?, recovery.began);
         let lookup = Lookup::new(self.client, self.common);
         let check = async |(at, operation): (usize, &Operation)| {
             let Operation::Accept { payer, id } = *operation else { return Ok(None) };
@@ -131,7 +151,10 @@ impl Run<'_> {
                     let is_older = offer.made.is_some_and(|(.., time)| age::time(time) < began);
                     Ok((offer.is_open() && is_older).then_some(at))
                 }
-                Err(Error::NotFound(_) | Error::TooOld) => Ok(None),
+                // It was made below the floor, which a restore may have put there.
+                Err(Error::NotFound(_) | Error::TooOld) => {
+                    Ok(list().await?.contains(&(payer, id)).then_some(at))
+                }
                 Err(error) => Err(error),
             }
         };

@@ -36,7 +36,7 @@ pub enum Doubt {
     SharedName,
     /// The message was given a new name, although no other payer has used its id, or it has had another.
     WrongName,
-    /// Its rows have no ids, and a file of another name has just had the same.
+    /// Some of its rows have no ids, and a file of another name has evidently had them.
     EqualFile,
     /// A release that claimed no name may have sent the file, and the ledger does not show every row as its own.
     OldFile,
@@ -60,7 +60,7 @@ impl Doubt {
             Self::ChangedFile => "Its file differs from one that was sent under this name.",
             Self::SharedName => "Its message id was used for a file with another payer.",
             Self::WrongName => "Its message needs no new name, or has had another.",
-            Self::EqualFile => "A file with the same rows was just sent under another name.",
+            Self::EqualFile => "A file with the same rows was sent under another name.",
             Self::OldFile => "An earlier release may have sent its file.",
             Self::UsedId => "Its id was used with another amount, reference, account or option.",
             Self::UsedTransactionId => {

@@ -127,7 +127,7 @@ impl Run<'_> {
     async fn follow_floor(&mut self) -> Result<(), Error> {
         let floor = self.common.floors.above(self.client, self.since.height()).await?;
         if floor.since.height() <= self.since.height()
-            || self.file.created <= Some(floor.retained_from)
+            || self.file.recognised_since() <= Some(floor.retained_from)
         {
             return Err(Error::TooOld);
         }
