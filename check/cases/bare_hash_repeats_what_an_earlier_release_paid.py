@@ -1,9 +1,9 @@
-# Verdict: fails (aliases)
+# Verdict: holds (aliases)
 """`file send` of 0.4.0 pays a message with a `TxId`, and sends no details. The command is given only that text's hash,
 before the message for one instruction and after it for another.
 
-The ledger holds two hashes and no text, so it cannot tell that from two equal instalments: see
-journal/decisions/aliases.md. With --control this release sends the messages.
+The ledger holds two hashes and no text, so it cannot tell that from two equal instalments, and must refuse the second:
+see journal/decisions/aliases.md. With --control this release sends the messages.
 """
 
 from desk import PATIENT
@@ -27,4 +27,5 @@ orders = {201: (by_message, by_hash), 202: (by_hash, by_message)}
 for payee, ways in orders.items():
     for way in ways:
         way(f"INV-{payee}", payee)
+        assert office.gained(payee)
 verdict(*((paid := office.gained(it)) != 700 and f"{orders[it][0].__name__} first pays {paid}" for it in orders))

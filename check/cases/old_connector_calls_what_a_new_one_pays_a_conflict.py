@@ -1,4 +1,4 @@
-# Verdict: fails (aliases)
+# Verdict: holds (aliases)
 """During an upgrade a hub gives an instruction to two connectors, of which one is still 0.4.0. That one's payment comes
 between the other's claim and its payment. The claim is made here, so that the race always goes that way.
 

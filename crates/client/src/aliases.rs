@@ -67,6 +67,9 @@ impl Client {
             return Ok(());
         }
         let origin = timeline.map_or(number.into(), |timeline| Origin::named(number, timeline, 0));
+        // A connector that has this text claims only this id. Whoever loses it must not take the winner's own.
+        let is_local = subject != Subject::Payment && name.parse::<PaymentId>().is_err();
+        let common = is_local.then(|| subject.alias_of_hash(name));
         let claim_all = |since| async move {
             let claim = |id: &PaymentId| {
                 self.submit_from(
@@ -75,7 +78,10 @@ impl Client {
                     subject.claim(own).with_id(*id),
                 )
             };
-            let answers = join_all(aliases.iter().map(claim)).await;
+            let mut answers = join_all(common.iter().map(claim)).await;
+            if answers.iter().all(Result::is_ok) {
+                answers = join_all(aliases.iter().map(claim)).await;
+            }
             match answers.contains(&Err(Error::Conflict)) {
                 true => Ok(true),
                 false => answers.into_iter().try_for_each(|it| it.map(drop)).map(|()| false),

@@ -102,6 +102,8 @@ pub enum ArchiveWork {
     SnapshotLent(Option<Height>),
     /// The ledger's final state no longer holds every payment id.
     IdsForgotten,
+    /// Pass this search on to the resolver, behind the blocks that were final when its batch came.
+    Search(Box<crate::IdSearch>),
 }
 
 /// A job for the [`SnapshotWorker`].

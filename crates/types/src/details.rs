@@ -1,6 +1,6 @@
 //! A payment's details: bytes for its payee, such as the parties and the remittance text of a pacs.008.
 //!
-//! Only [one rule](crate::Batch::unclaimed_alias) reads them, and they stay out of the state. Only the payment's block holds them.
+//! Only [one rule](crate::Batch::second_id) reads them, and they stay out of the state. Only the payment's block holds them.
 //!
 //! A request's signature and its leaf each begin with a value that blinds it: the stamp and the seal. Details are
 //! hashed into those two, which so become their salted hashes. A receipt that gives only the results says nothing of

@@ -7,7 +7,7 @@ use crate::{ClientId, MemberId, Seq};
 /// Marks their rows and claims, which have no sequence numbers.
 pub const FILE_CLIENT: u64 = (1 << 53) - 4;
 
-/// Marks those of release 0.4.0, which [claims no alias](crate::Batch::unclaimed_alias).
+/// Marks those of release 0.4.0, which [claims no alias](crate::Unclaimed).
 pub const UNCLAIMING_CLIENT: u64 = (1 << 53) - 3;
 
 /// Has a number for each file that was sent late. From rules 5 on a retirement passes over it, since no such file could be

@@ -28,7 +28,7 @@ pub struct Notice {
 }
 
 /// What a [`Notice`] asks or says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NoticeKind {
     /// The payer asks for its money back, as in a camt.056. The payee agrees with a [return](crate::Return).
     Recall,

@@ -45,7 +45,13 @@ impl PaymentId {
 
     /// Whether it has the form that [`from_name`](Self::from_name) gives.
     pub fn is_from_name(self) -> bool {
-        self.0[6] >> 4 == 8
+        self.0[6] >> 4 == 8 && self.0[8] >> 6 == 2
+    }
+
+    /// An id that stands for both, in either order.
+    #[must_use]
+    pub fn paired_with(self, other: Self) -> Self {
+        Self((u128::from_le_bytes(self.0) ^ u128::from_le_bytes(other.0)).to_le_bytes())
     }
 
     /// A UUID of version 4, which is a valid UETR.

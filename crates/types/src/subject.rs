@@ -7,7 +7,7 @@
 use crate::{AccountId, Amount, NoticeKind, Operation, PaymentId, Transfer};
 
 /// What an instruction is, apart from the name that its sender gives it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Subject {
     /// A transfer or an offer.
     #[default]

@@ -49,6 +49,11 @@ class _Alias(NamedTuple):
     own: str | uuid.UUID
 
     @property
+    def is_common(self) -> bool:
+        """Whether it is the one id that a connector claims for the text of a return or a notice."""
+        return _name(self.own) is not None and self.id == _common(self.own, self.prefix)
+
+    @property
     def claim(self) -> Transfer:
         tag = payment_id_of(self.prefix)[:13]
         return Transfer(0, 0, 0, f"alias {uuid.UUID(str(self.own))} {tag}")
@@ -83,13 +88,9 @@ def barred(
     try:
         token = since_time(client, since).token if isinstance(since, datetime) else since
         found, unclaimed = _look_up(client, listed, token)
-        for start in range(0, len(unclaimed), CLAIMS_PER_BATCH):
-            batch = unclaimed[start : start + CLAIMS_PER_BATCH]
-            for it, result in zip(batch, send([(it.id, it.claim) for it in batch]), strict=True):
-                if isinstance(result, errors.Conflict):
-                    found[it.at] = taken(it.own)
-                elif isinstance(result, errors.KestrelError):
-                    found.setdefault(it.at, result)
+        # Whoever loses the common id must not take the winner's own.
+        _claim([it for it in unclaimed if it.is_common], send, found)
+        _claim([it for it in unclaimed if not it.is_common and it.at not in found], send, found)
         # The ledger answers a used id by its first use, whatever has become of its aliases.
         return {
             at: error
@@ -99,6 +100,19 @@ def barred(
         }
     except errors.KestrelError as error:
         return {it.at: error for it in listed}
+
+
+def _claim(
+    aliases: list[_Alias], send: Callable[[Payments], Results], found: dict[int, errors.KestrelError]
+) -> None:
+    """Makes the claims, and adds to `found` why any has failed."""
+    for start in range(0, len(aliases), CLAIMS_PER_BATCH):
+        batch = aliases[start : start + CLAIMS_PER_BATCH]
+        for it, result in zip(batch, send([(it.id, it.claim) for it in batch]), strict=True):
+            if isinstance(result, errors.Conflict):
+                found[it.at] = taken(it.own)
+            elif isinstance(result, errors.KestrelError):
+                found.setdefault(it.at, result)
 
 
 def _look_up(
@@ -151,9 +165,13 @@ def _name(id: str | uuid.UUID) -> str | None:
     return id.name if isinstance(id, NamedId) and not UUID.fullmatch(id.name) else None
 
 
+def _common(id: str | uuid.UUID, prefix: str) -> str:
+    return payment_id_of(prefix + str(uuid.UUID(str(id))))
+
+
 def _aliases(id: str | uuid.UUID, prefix: str) -> list[str]:
     if (name := _name(id)) is not None:
-        return [payment_id_of(prefix + name)]
+        return [payment_id_of(prefix + name)] + [_common(id, prefix)] * (prefix != PAYMENT)
     if prefix == PAYMENT:
         return []
     own = uuid.UUID(str(id))

@@ -8,7 +8,7 @@
 
 use kestrel_types::{
     Batch, Effect, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId, Request,
-    RulesVersion,
+    RulesVersion, Subject,
 };
 
 use super::Rules;
@@ -39,7 +39,7 @@ impl Rules<'_> {
             self.is_id_taken(key)
         };
         if is_taken
-            || self.unclaimed_alias(batch, at).is_some_and(|it| self.is_alias_taken((key.0, it)))
+            || self.second_id(batch, at).is_some_and(|it| self.is_second_id_taken(request, key, it))
             || batch.annex.repeats.contains(&(at as u16))
             || request.number().is_some_and(|seq| self.is_used(batch.client, seq))
         {
@@ -79,8 +79,8 @@ impl Rules<'_> {
             range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
         self.remember_id(if operation.is_issue() { key } else { self.key_of_payment(key) });
-        if let Some(alias) = self.unclaimed_alias(batch, at) {
-            self.remember_alias((key.0, alias));
+        if let Some(second) = self.second_id(batch, at) {
+            self.remember_second_id((key.0, second));
         }
         Ok(())
     }
@@ -92,18 +92,23 @@ impl Rules<'_> {
     }
 
     #[inline(always)]
-    fn unclaimed_alias(&self, batch: &Batch, at: usize) -> Option<PaymentId> {
-        batch.unclaimed_alias(at).filter(|_| self.version >= RulesVersion::V5)
+    fn second_id(&self, batch: &Batch, at: usize) -> Option<PaymentId> {
+        (self.version >= RulesVersion::V5).then(|| batch.second_id(at)).flatten()
+    }
+
+    /// A claim that was made for this very request is no obstacle to it.
+    #[cold]
+    fn is_second_id_taken(&self, request: &Request, (payer, own): IdKey, id: PaymentId) -> bool {
+        let is_ceded = Subject::claimed_for(&request.operation).is_none()
+            && self.remembers_id((payer, id.paired_with(own)));
+        self.is_id_taken((payer, id)) && !is_ceded
     }
 
     #[cold]
-    fn is_alias_taken(&self, key: IdKey) -> bool {
-        self.is_id_taken(key)
-    }
-
-    #[cold]
-    fn remember_alias(&mut self, key: IdKey) {
-        self.remember_id(key);
+    fn remember_second_id(&mut self, key: IdKey) {
+        if !self.remembers_id(key) {
+            self.remember_id(key);
+        }
     }
 
     /// Where the table keeps the id of a request that issues no money. The operator's are kept apart, or one key

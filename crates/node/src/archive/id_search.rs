@@ -6,22 +6,26 @@
 //!
 //! An id is new only if this search and the ledger's table together cover every height. Its sender's `since` stands in
 //! only for blocks that nobody can search: those past retention, and those that every replica has lost. Any other id is
-//! marked as a repeat, so it gets its first outcome or is too old.
+//! marked as a repeat, so it gets its first outcome or is too old. So is an [unclaimed](Unclaimed) instruction that has a
+//! [rival](Rival), which is a conflict.
 
 use std::mem;
 
 use kestrel_replica::{Event, NamedSince, Reply, Retry, Submission};
 use kestrel_store::{
     Disk, HistoryReader,
-    history::{About, Found, Question, Unavailable},
+    history::{About, Finder, Found, NotBefore, Question, Readings, Rival, Unavailable},
 };
-use kestrel_types::{Batch, Evidence, Height, MemberId, PaymentId, TimelineId, Timestamp, codec};
+use kestrel_types::{
+    Batch, Evidence, Height, MemberId, PaymentId, Subject, Suspicion, TimelineId, Timestamp,
+    Unclaimed, codec,
+};
 
 use super::{
     ResolveWork,
     repeats::{compare, is_issue},
 };
-use crate::Work;
+use crate::{ArchiveWork, Work};
 
 /// A batch whose ids are being searched for.
 pub struct IdSearch {
@@ -34,6 +38,8 @@ pub struct IdSearch {
     searched: usize,
     /// The positions of the requests whose ids were found.
     found: Vec<u16>,
+    /// The positions of the requests whose rivals are still to be sought, the next last.
+    suspects: Vec<u16>,
     /// The positions of the returns and notices whose payments may be past retention.
     expired: Vec<u16>,
     /// Whether a block that may have one of the ids is unreadable.
@@ -51,10 +57,16 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
     }
     let since = submission.since.unwrap_or_default();
     let plain = submission.plain_ids.take();
+    let not_before = not_before(&submission);
+    submission.suspicion.take_if(|it| {
+        *it == Suspicion::BareHash
+            && plain.as_ref().is_some_and(|it| history.has_no_old_files(it.0, not_before))
+    });
     let screening =
         plain.map(|(member, ids)| history.screen_ids(member, ids.iter().copied(), since));
     // This is how nearly every search ends, and it needs no decoding. The floor is read last, as in `is_past_retention`.
     if let Some(clear) = screening.as_ref().filter(|it| it.doubtful.is_empty())
+        && submission.suspicion.is_none()
         && since >= history.ids_gone_through()
     {
         return Work::Replica(Event::Submit(submission.absent_through(clear.absent_through)));
@@ -66,7 +78,14 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
     });
     batch.annex.absent_through = screening.absent_through;
     let doubtful = screening.doubtful.iter().map(|nth| ids[*nth]).collect();
+    let may_have_rival = |at: &u16| {
+        Unclaimed::of(batch.client, &batch.requests[usize::from(*at)]).is_some_and(|it| {
+            !it.is_claim() && (submission.suspicion.is_some() || it.subject != Subject::Payment)
+        })
+    };
+    let suspects = ids.iter().rev().map(|(at, _)| *at).filter(may_have_rival).collect();
     let search = IdSearch {
+        suspects,
         submission,
         batch,
         doubtful,
@@ -77,6 +96,12 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
         has_gap: false,
     };
     Box::new(search).pass_on(history)
+}
+
+fn not_before(submission: &Submission) -> NotBefore {
+    let time = if let Some(NamedSince::Time(time)) = submission.named_since { time.0 } else { 0 };
+    let since = submission.since.unwrap_or_default();
+    NotBefore { since, time: Timestamp(time), original: Timestamp(0) }
 }
 
 fn ids_of(batch: &Batch) -> impl Iterator<Item = (u16, PaymentId)> {
@@ -112,6 +137,9 @@ impl IdSearch {
         let is_past_retention = self.is_past_retention(history);
         if self.is_done() && !(is_past_retention && self.named_time().is_some()) {
             self.conclude(history, is_past_retention)
+        } else if !self.suspects.is_empty() && self.submission.suspicion.take().is_some() {
+            // Their senders may just have been told of claims, which the search must see.
+            Work::Archive(ArchiveWork::Search(self))
         } else {
             Work::Resolve(ResolveWork::Ids(self))
         }
@@ -129,7 +157,9 @@ impl IdSearch {
     /// Whether the resolver would have nothing to do.
     fn is_done(&self) -> bool {
         let mut operations = self.batch.requests.iter().map(|it| &it.operation);
-        self.doubtful.is_empty() && operations.all(|it| it.earlier_payment().is_none())
+        self.doubtful.is_empty()
+            && self.suspects.is_empty()
+            && operations.all(|it| it.earlier_payment().is_none())
             || self.is_abandoned()
     }
 
@@ -139,6 +169,51 @@ impl IdSearch {
 
     pub(super) fn has_failed(&self) -> bool {
         self.has_failed
+    }
+
+    pub(super) fn has_suspects(&self) -> bool {
+        !self.suspects.is_empty()
+    }
+
+    /// Seeks the rivals of the requests whose own ids are new, until the finder's cost has reached `cost_max`.
+    pub(super) fn seek_rivals<D: Disk>(
+        &mut self,
+        finder: &mut Finder<'_, D>,
+        (history, readings): (&HistoryReader<D>, &mut Readings),
+        cost_max: usize,
+    ) {
+        let (not_before, Batch { client, requests, annex, .. }) =
+            (not_before(&self.submission), &self.batch);
+        self.found.sort_unstable();
+        self.suspects.retain(|at| self.found.binary_search(at).is_err());
+        while let Some(&at) = self.suspects.last() {
+            let it = Unclaimed::of(*client, &requests[usize::from(at)]).expect("it is a suspect");
+            // If a missing block has the payment that it names, it is not recorded anyway.
+            let original = match (it.subject, annex.evidence(at.into()).and_then(|it| it.found())) {
+                (Subject::Payment, _) => Timestamp(0),
+                _ if self.expired.contains(&at) => Timestamp(0),
+                (_, original) => original.map_or(Timestamp(u64::MAX), |it| it.date),
+            };
+            match finder.find_rival(
+                (history, readings),
+                &it,
+                NotBefore { original, ..not_before },
+                cost_max,
+            ) {
+                Ok(Rival::None) => {}
+                Ok(Rival::Found) => {
+                    self.found.push(at);
+                    self.submission.barred.push(at);
+                }
+                Ok(Rival::TooMany) => self.found.push(at),
+                Ok(Rival::Pending) => return,
+                Err(_) => return self.has_failed = true,
+            }
+            self.suspects.pop();
+            if finder.cost() >= cost_max {
+                return;
+            }
+        }
     }
 
     /// Asks for a request's id if that is doubtful, and otherwise for any payment that the request names.
@@ -216,7 +291,8 @@ impl IdSearch {
 
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     fn conclude<D: Disk>(self, history: &HistoryReader<D>, is_past_retention: bool) -> Work {
-        let is_complete = self.searched == self.doubtful.len() && !self.has_failed;
+        let is_complete =
+            self.searched == self.doubtful.len() && self.suspects.is_empty() && !self.has_failed;
         let Self { mut submission, mut batch, mut found, expired, has_gap, .. } = self;
         let has_forgotten = history.has_ledger_forgotten_ids();
         if !is_complete || has_gap && has_forgotten {

@@ -219,6 +219,7 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
                 ArchiveWork::SyncThen(height, job) => self.waiting.push((height, job)),
                 ArchiveWork::SnapshotSaved(height) => self.snapshot = self.snapshot.max(height),
                 ArchiveWork::IdsForgotten => self.history.note_forgotten_ids(),
+                ArchiveWork::Search(search) => out(Work::Resolve(ResolveWork::Ids(search))),
                 ArchiveWork::SnapshotLent(height) => self.lent = height,
             }
         }

@@ -136,6 +136,7 @@ impl Repeats {
                     return Some(Question::Number(self.batch.client, seq));
                 }
                 _ if effect == Effect::Retired => Answer::Retired,
+                _ if self.unresolved.barred.contains(&at) => Answer::Conflict,
                 _ => Answer::TooOld,
             },
         });
@@ -143,12 +144,12 @@ impl Repeats {
     }
 
     /// Whether a duplicate whose id is in no block can be an instruction that has gone another way: the ledger's table
-    /// also holds the [aliases that release 0.4.0 leaves unclaimed](Batch::unclaimed_alias), which are hashes.
+    /// also holds [second ids](Batch::second_id), which are hashes.
     fn has_met_alias(&self, at: u16) -> bool {
         let id = self.batch.requests[usize::from(at)].operation.payment_id();
         !self.batch.annex.repeats.contains(&at)
             && (id.is_some_and(PaymentId::is_from_name)
-                || self.batch.unclaimed_alias(at.into()).is_some())
+                || self.batch.second_id(at.into()).is_some())
     }
 
     /// Says in the annex what is known of the payment that a request which was held back names.
@@ -213,13 +214,14 @@ impl Repeats {
         }
         keep_decisions(&mut answers, &self.unresolved.earlier);
         if self.has_new_evidence && self.may_be_ordered_again(&answers) {
-            let Unresolved { first, weight, orderings, known, interest, .. } = self.unresolved;
+            let Unresolved { first, weight, orderings, known, barred, interest, .. } =
+                self.unresolved;
             let mut again = Submission::new(call, &self.batch)
                 .weighted(weight)
                 .after(first.height)
                 .ordered(orderings, answers)
                 .while_wanted(interest);
-            again.known = known;
+            (again.known, again.barred) = (known, barred);
             out(Work::Replica(Event::Resolved(call)));
             return out(Work::Replica(Event::Submit(again)));
         }

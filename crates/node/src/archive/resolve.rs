@@ -18,7 +18,7 @@ use std::{
 use kestrel_replica::{Event, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
-    history::{Finder, Found, LOOKUP_BYTES, LookupId, Lookups, Question, Unavailable},
+    history::{Finder, Found, LOOKUP_BYTES, LookupId, Lookups, Question, Readings, Unavailable},
 };
 use kestrel_types::{BATCH_REQUESTS_MAX, Batch, MemberId};
 
@@ -72,6 +72,7 @@ struct Backlog {
     /// Only members that await a turn.
     queues: BTreeMap<MemberId, Queue>,
     bytes: usize,
+    readings: Readings,
 }
 
 /// One member's batches.
@@ -209,7 +210,13 @@ impl Backlog {
                 if !self.batches[&number].is_done() {
                     self.ask(number, finder);
                 }
-                let waiting = &self.batches[&number];
+                let waiting = self.batches.get_mut(&number).expect("it was just chosen");
+                if waiting.is_looked_up()
+                    && !waiting.is_done()
+                    && let Job::Ids(search) = &mut waiting.job
+                {
+                    search.seek_rivals(finder, (history, &mut self.readings), cost_max);
+                }
                 if waiting.is_done() {
                     self.finish(number, history, out);
                 } else {
@@ -220,7 +227,9 @@ impl Backlog {
                     }
                 }
                 from = number + 1;
-                if chosen.len() >= if serves_oldest { BATCH_REQUESTS_MAX } else { 1 } {
+                if chosen.len() >= if serves_oldest { BATCH_REQUESTS_MAX } else { 1 }
+                    || finder.cost() >= cost_max
+                {
                     break;
                 }
             }
@@ -308,8 +317,12 @@ impl Backlog {
 }
 
 impl Waiting {
-    fn is_answered(&self) -> bool {
+    fn is_looked_up(&self) -> bool {
         self.open_lookups == 0 && self.next == self.job.batch().requests.len()
+    }
+
+    fn is_answered(&self) -> bool {
+        self.is_looked_up() && !matches!(&self.job, Job::Ids(search) if search.has_suspects())
     }
 
     fn is_done(&self) -> bool {

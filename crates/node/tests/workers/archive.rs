@@ -318,6 +318,7 @@ fn repeat(call: u64, heights: impl IntoIterator<Item = u64>) -> (Batch, Unresolv
         orderings: 1,
         earlier: Vec::new(),
         known: Vec::new(),
+        barred: Vec::new(),
         interest: Default::default(),
     };
     (batch, unresolved)

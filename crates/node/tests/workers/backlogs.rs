@@ -158,6 +158,7 @@ fn repeats(call: usize, batch: &Batch) -> ResolveWork {
         orderings: 1,
         earlier: Vec::new(),
         known: Vec::new(),
+        barred: Vec::new(),
         interest: Default::default(),
     })
 }

@@ -57,6 +57,7 @@ fn repeat(call: u64, batch: &Batch) -> Unresolved {
         orderings: 1,
         earlier: Vec::new(),
         known: Vec::new(),
+        barred: Vec::new(),
         interest: Default::default(),
     }
 }

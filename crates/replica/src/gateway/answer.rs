@@ -86,8 +86,16 @@ impl Gateway {
             keep_decisions(&mut answers, &batch.earlier);
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let Submission { bytes: batch, weight, interest, orderings, earlier, known, .. } =
-                batch;
+            let Submission {
+                bytes: batch,
+                weight,
+                interest,
+                orderings,
+                earlier,
+                known,
+                barred,
+                ..
+            } = batch;
             let (effects, orderings) = (effects.into(), orderings + 1);
             let job = Unresolved {
                 call,
@@ -98,6 +106,7 @@ impl Gateway {
                 orderings,
                 earlier,
                 known,
+                barred,
                 interest,
             };
             if self.resolving.is_empty() {

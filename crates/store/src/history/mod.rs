@@ -61,6 +61,7 @@ pub use query::payments::{PaymentQuery, Screening};
 pub use query::presented::ProvenPayment;
 pub use query::question::{About, Found, FoundAttempt, Question};
 pub use query::reader::HistoryReader;
+pub use query::rivals::{NotBefore, Readings, Rival};
 pub use query::statement::{Statement, StatementEntry, StatementQuery};
 pub use repair::lineage::Lineage;
 pub use segment::Salt;

@@ -47,6 +47,7 @@ pub(super) struct Shared<D> {
     pub(super) floor_date: Mutex<Option<((Height, Serial), Timestamp)>>,
     pub(super) copy_progress: Mutex<CopyProgress>,
     pub(super) presented: Mutex<super::query::presented::Presented>,
+    pub(super) old_files: RwLock<super::query::rivals::OldFiles>,
     /// Where the blocks are, if this is an outline.
     pub(super) source: Option<std::sync::Arc<dyn super::BlockSource>>,
     pub(super) outline: RwLock<super::outline::Attached<D>>,
@@ -66,6 +67,7 @@ impl<D> Shared<D> {
             skims: Mutex::default(),
             presented: Mutex::default(),
             floor_date: Mutex::default(),
+            old_files: RwLock::default(),
             source: None,
             outline: RwLock::new(super::outline::Attached::None),
             options,

@@ -11,7 +11,10 @@ use std::ops::{Range, RangeInclusive};
 use kestrel_types::{AccountId, BusinessDate, Executed, Height, MemberId};
 
 use super::table::{Coarsen, Row};
-use crate::history::{query::closes::Announcement, varint};
+use crate::history::{
+    query::{closes::Announcement, rivals::senders_of_old_files},
+    varint,
+};
 
 const POSITION_BITS: u32 = 14;
 /// Leaves three bits of a word for the length of a posting's encoding.
@@ -37,6 +40,8 @@ pub(in crate::history) enum Key {
     Member(MemberId),
     /// The business day of this date was closed.
     Day(BusinessDate),
+    /// An earlier release's connector or `file send` may have sent a request for the member.
+    OldFiles(MemberId),
 }
 
 #[inline]
@@ -53,6 +58,7 @@ impl Key {
             Self::Account(account) => (0x243f_6a88_85a3_08d3, account.0),
             Self::Member(member) => (0x1319_8a2e_0370_7344, member.0),
             Self::Day(date) => (0xa409_3822_299f_31d0, date.0.into()),
+            Self::OldFiles(member) => (0x082e_fa98_ec4e_6c89, member.0),
         };
         Posting(mix(mix(id ^ kind)) >> (u64::BITS - POSTING_BITS)).at(0)
     }
@@ -207,6 +213,7 @@ impl Postings {
         self.newest.extend(closed.map(|date| posting(Key::Day(date))));
         let told = Announcement::of(executed).into_iter().flat_map(|it| it.readers);
         self.newest.extend(told.map(|member| posting(Key::Member(member))));
+        self.newest.extend(senders_of_old_files(executed).map(|it| posting(Key::OldFiles(it))));
         self.add_keys(&[], header.height);
     }
 

@@ -16,6 +16,7 @@ pub(super) mod presented;
 pub(super) mod question;
 mod reaching_back;
 pub(super) mod reader;
+pub(super) mod rivals;
 mod search;
 pub(super) mod statement;
 pub(super) mod visit;

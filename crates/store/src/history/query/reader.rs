@@ -281,7 +281,7 @@ impl<D: Disk> Mentions<'_, D> {
         let Some(height) = self.next_height()? else { return Ok(None) };
         let interest = match self.key {
             Key::Account(account) => Some(Interest::Account(account)),
-            Key::Member(_) | Key::Day(_) => None,
+            Key::Member(_) | Key::Day(_) | Key::OldFiles(_) => None,
         };
         let decoded = self.visit.decoded_for(height, interest.as_ref())?;
         self.requests += decoded.cost();
