@@ -1,10 +1,8 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """As thin_line_never_carries_a_file.py, but with the default deadline. One run must pay all of each file.
 
-What happens: a run begins with a full batch, and ends if nothing is answered within the deadline of 10 s. The client
-first leaves three gateways (`Line::seems_thin`, crates/client/src/protocol/route/line.rs), whose copies share the line.
-Three copies of a batch of the first file take 10.5 s, so a run sometimes pays some rows. The verdict does not rest on
-that: one copy of any later file's batch takes 19 s. There are several, since a pause of the client can split a batch.
+A full batch of any file but the first takes 19 s on this line, and the deadline is 10 s. A client that gets no answer
+also leaves three gateways, whose copies share the line.
 With --control the line is a hundred times as fast.
 """
 

@@ -172,6 +172,11 @@ pub enum Obstacle {
          operator may have yet to confirm the date: send the same again later"
     )]
     DateBehind,
+    /// The connector tells the outcome only once the ledger's date has reached the instruction's.
+    #[error(
+        "`instructed` is ahead of the ledger's date: send the same again later, and correct your clock"
+    )]
+    DatedAhead,
     /// A recovery ended the timeline in which the request was first sent.
     #[error(
         "the cluster has been recovered, and may have forgotten a refusal. Send the request again only \

@@ -299,8 +299,13 @@ impl Feed {
         if let Some(page) = self.service.gateway.history().live_page(query, through) {
             return Some(Ok(convert(page)));
         }
+        let is_of_old_files = self.only_client == Some(kestrel_types::UNCLAIMING_CLIENT);
         let (service, read) = (self.service.clone(), move |it: &History| {
-            it.feed_page_through(query, last).map(convert)
+            let skip =
+                || it.skip_to_old_files(member, from.height, through.min(last).min(it.newest()));
+            let from = from
+                .max(Place { height: is_of_old_files.then(skip).unwrap_or_default(), index: 0 });
+            it.feed_page_through(FeedQuery { from, ..query }, last).map(convert)
         });
         self.reading.spawn(async move {
             service.read_on(&service.readers, (reader, PAGE_TIME), read).await

@@ -65,6 +65,11 @@ impl Content {
         items.get(..self.count).is_some_and(|first| Self::of(first) == *self)
     }
 
+    /// Whether `claim` names a file whose rows have these parties, references and dates.
+    pub(super) fn is_written_as_in(&self, claim: &Operation) -> bool {
+        matches!(words(claim), Some(["file", _, written, _, _]) if written == self.written)
+    }
+
     /// Whether any of `items` has this version's first payer, so that they are no other customer's.
     pub(super) fn has_payer_of(&self, items: &[Item]) -> bool {
         items.iter().any(|item| payer(item) == self.payer)

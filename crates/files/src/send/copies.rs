@@ -7,21 +7,31 @@ use kestrel_types::{
 };
 
 use super::{Run, claim};
+use crate::PaymentFile;
 
 const HOUR_US: u64 = 3_600_000_000;
 const DAY_US: u64 = 24 * HOUR_US;
 /// Equal rows count as a copy for less than a day, so that a daily file may come some hours early.
-const COPY_WITHIN_US: u64 = 20 * HOUR_US;
+pub(super) const COPY_WITHIN_US: u64 = 20 * HOUR_US;
+
+impl PaymentFile {
+    fn is_customers(&self) -> bool {
+        self.is_csv() || self.format.starts_with("pain.001")
+    }
+
+    /// Whether nothing else tells it from a file with equal rows.
+    pub(super) fn has_only_its_name(&self) -> bool {
+        self.is_customers() && self.items.iter().all(|it| it.origin.source.is_made())
+    }
+}
 
 impl Run<'_> {
     /// Whether the file may claim its name. If this `is_first` of its versions, it is [`Error::TooOld`] where the file did so
     /// before the retained history.
     pub(super) async fn is_no_copy(&mut self, is_first: bool) -> Result<bool, Error> {
         let file = self.file;
-        let lacks_ids = || file.items.iter().map(|it| it.origin.source.is_made());
         // Banks send each other too many messages to remember, and two customers' payments may well be equal.
-        let is_customers = file.is_csv() || file.format.starts_with("pain.001");
-        if !is_customers && !lacks_ids().any(|it| it) {
+        if !file.is_customers() && !file.items.iter().any(|it| it.origin.source.is_made()) {
             return Ok(true);
         }
         let (newest, _) = self.client.header(None).await?;
@@ -29,8 +39,10 @@ impl Run<'_> {
         if is_first && newest.next_rules >= RulesVersion::V5 {
             self.remember_name().await?;
         }
-        let has_only_its_name = is_customers && lacks_ids().all(|it| it);
-        Ok(!has_only_its_name || self.claim_content(&newest, is_first && !file.is_again).await?)
+        let must_be_new = is_first && !file.is_again;
+        Ok(!file.has_only_its_name()
+            || !(must_be_new && self.is_old_copy().await?)
+                && self.claim_content(&newest, must_be_new).await?)
     }
 
     /// Claims the rows, unless they `must_be_new` and a file of another name has lately had them.

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::{join, try_join};
 use jiff::Timestamp;
-use kestrel_client::{Client, Error, Freshness};
+use kestrel_client::{Client, Delay, Error, Freshness, Obstacle};
 use kestrel_types::{Header, Height, ReadToken, RulesVersion, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -85,12 +85,38 @@ impl Express {
         }
         let facts = self.facts().await?;
         if facts.suffice_for(file)
-            && let Some(sent) = self.send_by(facts, file).await?
+            && let Some(mut sent) = self.send_by(facts, file).await?
         {
+            if let Err(error) = self.await_time_of_refusal(facts.timeline, file, &sent).await {
+                sent.statuses.fill(Status::Unknown(error));
+            }
             return Ok(sent);
         }
         let _turn = self.full_runs.acquire().await;
         Box::pin(send_with(&self.client, &self.common, file, &|_, _| {})).await
+    }
+
+    /// A refusal of JSON is told only once the ledger has reached the instruction's time. So if a recovery loses it, a
+    /// repeat is [older than that recovery](super::recovery), however fast its sender's clock.
+    async fn await_time_of_refusal(
+        &self,
+        timeline: TimelineId,
+        file: &PaymentFile,
+        sent: &Sent,
+    ) -> Result<(), Error> {
+        let is_refused = matches!(sent.statuses[..], [Status::Refused(..) | Status::Rejected(..)]);
+        let Some(instructed) = file.instructed().filter(|_| is_refused && could_pay_twice(file))
+        else {
+            return Ok(());
+        };
+        let has_passed = Box::pin(self.wait_for_date(instructed)).await?;
+        let obstacle = match has_passed {
+            _ if self.client.timeline() != timeline => Obstacle::Recovered,
+            true => return Ok(()),
+            false => Obstacle::DatedAhead,
+        };
+        let (waited, troubles) = Default::default();
+        Err(Error::Unknown(Arc::new(Delay { waited, obstacle, troubles })))
     }
 
     /// Whether an earlier release, which ignored a stated charset, has sent any of a message as it `misread` that.
@@ -109,7 +135,7 @@ impl Express {
         let is_retained = file.created.is_some_and(|it| it > facts.floor.retained_from);
         // This rules nothing out, but an id that is retained still gets its outcome.
         let since = if is_retained { facts.floor.since } else { ReadToken(0) };
-        let (operations, late, rules, recap) = Default::default();
+        let (operations, late, rules, recap, old_copy) = Default::default();
         let (timeline, progress) = (facts.timeline, &|_, _| {});
         let mut run = Run {
             client,
@@ -122,6 +148,7 @@ impl Express {
             since,
             start,
             recap,
+            old_copy,
             progress,
         };
         let takes_details = run.prepare(Some(facts.rules)).await?;

@@ -15,7 +15,9 @@ mod floor;
 mod history;
 mod misread;
 mod old;
+mod old_copies;
 mod operation;
+mod pace;
 mod recorded;
 mod recovery;
 mod rivals;
@@ -25,7 +27,7 @@ mod trail;
 mod unclaimed;
 mod watch;
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_client::{Client, Error, Freshness};
@@ -39,6 +41,8 @@ use self::{
     bind::{Bar, Binding},
     clock::LedgerClock,
     floor::Floors,
+    old_copies::OldCopy,
+    pace::Pace,
     recorded::place_of_payment,
     recovery::LastRecovery,
 };
@@ -92,13 +96,14 @@ struct Common {
     clock: LedgerClock,
     floors: Floors,
     recovery: LastRecovery,
+    pace: Pace,
     /// Whether an instant payment whose time is up is refused for good, where it would else refuse its file.
     ends_late_offers: bool,
 }
 
 impl Common {
     fn new(ends_late_offers: bool) -> Self {
-        let (accounts, offers, barrier, clock, floors, recovery) = Default::default();
+        let (accounts, offers, barrier, clock, floors, recovery, pace) = Default::default();
         Self {
             reads: Semaphore::new(READS_MAX),
             recaps: Semaphore::new(2 * READS_MAX),
@@ -108,6 +113,7 @@ impl Common {
             clock,
             floors,
             recovery,
+            pace,
             ends_late_offers,
         }
     }
@@ -138,6 +144,8 @@ struct Run<'a> {
     start: Height,
     /// Its permit of [`Common::recaps`], once it has needed one.
     recap: Option<SemaphorePermit<'a>>,
+    /// It is sought only if the file has nothing but its name.
+    old_copy: RefCell<Option<Box<OldCopy>>>,
     progress: &'a dyn Fn(&'static str, usize),
 }
 
@@ -174,7 +182,7 @@ async fn send_with(
         try_join(check_paying_accounts(client, common, &file.items), age::check(client, file))
             .await?;
     client.learn_date().await?;
-    let (operations, late, rules, recap) = Default::default();
+    let (operations, late, rules, recap, old_copy) = Default::default();
     let mut run = Run {
         client,
         common,
@@ -186,6 +194,7 @@ async fn send_with(
         since,
         start,
         recap,
+        old_copy,
         progress,
     };
     let takes_details = run.prepare(None).await?;

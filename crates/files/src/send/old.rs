@@ -43,6 +43,9 @@ impl Run<'_> {
             return Ok(Past::Unknown);
         }
         let (newest, _) = self.client.header(None).await?;
+        if file.has_only_its_name() {
+            self.watch_for_old_copy(&newest);
+        }
         let is_old = match (newest.next_rules, file.is_csv()) {
             (RulesVersion::V1 | RulesVersion::V2, _) => true,
             (RulesVersion::V3, _) | (_, false) => {

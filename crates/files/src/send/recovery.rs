@@ -13,36 +13,42 @@ use kestrel_types::{Header, Height, MemberId, Operation, PaymentId, Term, Timeli
 use tokio::sync::{Mutex, OnceCell};
 
 use super::{Run, age, enquire::Lookup, floor::first_retained};
-use crate::{lookup::Need, read::JSON_MARGIN};
+use crate::{PaymentFile, lookup::Need, read::JSON_MARGIN};
 
 /// A block that keeps the date of an earlier one is at most so much later. No recovery is so quick.
 const INHERITED_MAX: SignedDuration = SignedDuration::from_millis(10);
 
+/// A clock that is less far ahead of the ledger's cannot have dated an instruction across a recovery.
+const SKEW_MAX: SignedDuration = SignedDuration::from_secs(1);
+
+impl PaymentFile {
+    /// The time that JSON states.
+    pub(super) fn instructed(&self) -> Option<Timestamp> {
+        self.created.filter(|_| self.is_json())?.checked_add(JSON_MARGIN).ok()
+    }
+}
+
 /// What the beginning of a timeline may have lost.
 struct Recovery {
-    /// When the ledger went on.
-    began: Timestamp,
+    /// When the ledger went on, unless that is past retention.
+    began: Option<Timestamp>,
     /// The offers to the member that were open then or are newer, by their payers and ids. They are listed once, so that
     /// the acceptance of any later offer needs no read.
     offers: OnceCell<HashSet<(MemberId, PaymentId)>>,
 }
 
-/// The recovery that began a timeline, unless that is past retention.
+/// The recovery that began a timeline.
 #[derive(Default)]
-pub(super) struct LastRecovery(Mutex<Option<(TimelineId, Option<Arc<Recovery>>)>>);
+pub(super) struct LastRecovery(Mutex<Option<(TimelineId, Arc<Recovery>)>>);
 
 impl LastRecovery {
-    async fn of(
-        &self,
-        client: &Client,
-        timeline: TimelineId,
-    ) -> Result<Option<Arc<Recovery>>, Error> {
+    async fn of(&self, client: &Client, timeline: TimelineId) -> Result<Arc<Recovery>, Error> {
         let mut known = self.0.lock().await;
         if let Some((_, recovery)) = known.as_ref().filter(|(of, _)| *of == timeline) {
             return Ok(recovery.clone());
         }
         let began = Box::pin(beginning(client, timeline)).await?;
-        let recovery = began.map(|began| Arc::new(Recovery { began, offers: OnceCell::new() }));
+        let recovery = Arc::new(Recovery { began, offers: OnceCell::new() });
         Ok(known.insert((timeline, recovery)).1.clone())
     }
 }
@@ -92,14 +98,13 @@ impl Run<'_> {
         if timeline == TimelineId::FIRST || file.after_recovery == Some(timeline) {
             return Ok(Vec::new());
         }
-        let Some(recovery) = self.common.recovery.of(self.client, timeline).await? else {
-            return Ok(Vec::new());
-        };
-        // JSON states a time with its offset, and is taken at its word. Otherwise every hub would be refused for a minute.
-        let margin = if file.is_json() { JSON_MARGIN } else { SignedDuration::ZERO };
+        let recovery = self.common.recovery.of(self.client, timeline).await?;
         if file.items[0].action.money().is_none() {
             return self.unreconciled_acceptances(&recovery).await;
-        } else if file.created > Some(recovery.began - margin) {
+        } else if recovery.began.is_none()
+            || file.created > recovery.began
+            || file.instructed() > recovery.began && !self.is_dated_ahead().await?
+        {
             return Ok(Vec::new());
         }
         Lookup::new(self.client, self.common).catch_up().await?;
@@ -107,6 +112,14 @@ impl Run<'_> {
         let rows = || (0..file.items.len()).filter(|at| !self.is_late(*at));
         let recorded = self.find_many(self.ids_of(rows()), true).await?;
         Ok(rows().filter(|at| !recorded.contains_key(at)).collect())
+    }
+
+    /// Whether the ledger has yet to reach the time that JSON states, which shows that its sender's clock is fast.
+    /// Otherwise it is taken at its word, or every hub would be refused for a minute.
+    async fn is_dated_ahead(&self) -> Result<bool, Error> {
+        Lookup::new(self.client, self.common).catch_up().await?;
+        let now = age::time_of(self.client, None).await?;
+        Ok(self.file.instructed() > Some(now + SKEW_MAX))
     }
 
     /// Those of offers that are open since before the recovery, which may have lost their ends.
@@ -128,10 +141,13 @@ impl Run<'_> {
             }
             match lookup.find(id, Some(payer), Need::End).await {
                 Ok(offer) => {
-                    let is_older = offer.made.is_some_and(|(.., time)| age::time(time) < began);
-                    Ok((offer.is_open() && is_older).then_some(at))
+                    let is_newer =
+                        offer.made.is_some_and(|(.., time)| Some(age::time(time)) >= began);
+                    Ok((offer.is_open() && !is_newer).then_some(at))
                 }
-                Err(Error::NotFound(_) | Error::TooOld) => Ok(None),
+                // It is open, and older than all that is retained.
+                Err(Error::TooOld) => Ok(Some(at)),
+                Err(Error::NotFound(_)) => Ok(None),
                 Err(error) => Err(error),
             }
         };

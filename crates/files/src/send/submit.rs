@@ -62,7 +62,12 @@ impl Run<'_> {
         let mut answered_at = Instant::now();
         loop {
             let (before, mut failures, has_failed) = (answered, Vec::new(), Cell::new(false));
-            let waiting = Vec::from_iter((0..answers.len()).filter(|at| answers[*at].is_none()));
+            let mut waiting =
+                Vec::from_iter((0..answers.len()).filter(|at| answers[*at].is_none()));
+            let (count, round_bytes) =
+                self.common.pace.round(waiting.iter().map(|at| &operations[*at]));
+            let (is_last, begun) = (count == waiting.len(), Instant::now());
+            waiting.truncate(count);
             let mut sent = stream::iter(waiting)
                 .take_while(|_| ready(!has_failed.get()))
                 .map(|at| self.submit_one(operations[at].clone()).map(move |answer| (at, answer)))
@@ -89,8 +94,11 @@ impl Run<'_> {
                 too_old.into_iter().for_each(|(at, _)| answers[at] = Some(Err(error.clone())));
             }
             match failures.first() {
-                None if !has_failed.get() => return answers.into_iter().flatten().collect(),
-                None => {}
+                None if has_failed.get() => {}
+                None if is_last => return answers.into_iter().flatten().collect(),
+                None => round_bytes
+                    .into_iter()
+                    .for_each(|it| self.common.pace.note(it, begun.elapsed())),
                 // The ledger answers, but not so many within one deadline, as under a limit on the member's rate.
                 Some((_, Error::Unknown(_))) if answered > before => {
                     window = window.min(answered - before).div_ceil(4);

@@ -211,6 +211,7 @@ impl Run<'_> {
                     if needed_from.is_some() && !is_older {
                         return Ok(Some(Link::Unreadable));
                     }
+                    self.old_copy.borrow_mut().iter_mut().for_each(|it| it.note_gap_below(end));
                     let above = self.search_above_gap(sought, cursor, end, needed_from, &mut lost);
                     if let ControlFlow::Break(link) = Box::pin(above).await? {
                         return Ok(link);
@@ -303,6 +304,7 @@ impl Run<'_> {
 
     fn link(&self, sought: &Sought<'_>, entry: &FeedEntry) -> Option<Link> {
         let sent = entry.sent.as_ref().filter(|it| it.client == 0 && it.request.seq.0 == 0)?;
+        self.old_copy.borrow_mut().iter_mut().for_each(|it| it.note(entry));
         let operation = &sent.request.operation;
         let id = operation.payment_id().filter(|_| operation.stated_currency().is_some())?;
         let is_own = |at: &usize| {
