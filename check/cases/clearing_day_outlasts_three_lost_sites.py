@@ -75,7 +75,7 @@ with ThreadPoolExecutor(6) as pool:
     closing.result()
     cluster.stop(3, 4, 5)
     for name in "abc":
-        run(f"file send wages.csv --message-id {name} --total {TOTAL} --profile founding.toml {PATIENT}", 1)
+        run(f"file send wages.csv --message-id {name} --again --total {TOTAL} --profile founding.toml {PATIENT}", 1)
     giving_back = f"return {payment} --amount 300 --reason FOCR {PATIENT}".split()
     assert sorted(pool.map(lambda _: cluster.cli(*giving_back, member=2)[0], range(6))) == [0, 0, 0, 3, 3, 3]
 

@@ -505,6 +505,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
 | [In the simulator, an accused voter that has missed an epoch never comes back](recovery/accused-voter-misses-an-epoch.md) | open |
 | [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
+| [The conflict after a recovery called a kept payment unpaid, and did not say what to do](recovery/conflict-after-a-recovery-misleads.md) | fixed |
 | [A cut by a lost key's file drops a sound key's payment](recovery/cut-by-a-lost-keys-file-drops-a-sound-keys-payment.md) | fixed |
 | [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
 | [A cut drops all that a key paid before it revoked itself](recovery/cut-drops-all-that-a-key-paid-before-it-revoked-itself.md) | fixed |
