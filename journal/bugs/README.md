@@ -268,6 +268,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Notices about an offer stopped its payee's stream](connector/notices-stop-a-stream.md) | fixed |
 | [A NUL in a reference stopped the payee's hub](connector/nul-in-a-reference.md) | fixed |
 | [One wrong instruction stops a whole array](connector/one-wrong-instruction-stops-an-array.md) | fixed |
+| [The status of a bank's own old payment was "not found"](connector/own-old-payment-is-not-found.md) | fixed |
 | [A bank's own transfer came in and never went out](connector/own-transfer.md) | fixed |
 | [A padded TxId had another offer accepted](connector/padded-transaction-id.md) | fixed |
 | [A payment with no id was returned as another bank's](connector/payment-with-no-id.md) | fixed |

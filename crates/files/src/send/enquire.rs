@@ -161,8 +161,14 @@ impl<'a> Lookup<'a> {
     async fn standing(&self, id: PaymentId, payer: Option<MemberId>) -> Result<Payment, Error> {
         let whose = payer.unwrap_or(self.client.identity().member);
         let found = match self.find_afresh(id, Some(whose), Need::End).await {
-            Err(Error::NotFound(_) | Error::TooOld) if payer.is_none() && uetr(id).is_some() => {
-                self.find_afresh(id, None, Need::End).await
+            Err(own @ (Error::NotFound(_) | Error::TooOld))
+                if payer.is_none() && uetr(id).is_some() =>
+            {
+                match self.find_afresh(id, None, Need::End).await {
+                    // That search is for other members' payments, and says nothing of the member's own.
+                    Err(Error::NotFound(_)) if own == Error::TooOld => Err(own),
+                    found => found,
+                }
             }
             found => found,
         };
