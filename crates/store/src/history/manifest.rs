@@ -152,6 +152,10 @@ impl Manifest {
     /// whichever is missing or damaged, or does not name its keeper yet. Returns the floor too.
     pub(super) fn open(disk: &impl Disk, owner: HistoryOwner) -> io::Result<(Self, Height)> {
         let (records, owner) = Self::read_own(disk, owner)?;
+        if records.is_empty() {
+            // A power cut could bring back a file whose removal is not durable, beside one with a new salt.
+            disk.sync()?;
+        }
         let floor = records.iter().map(|it| it.floor).max().unwrap_or_default();
         let written = records.first().filter(|it| it.name == MANIFEST);
         let named = records.iter().filter(|it| it.name != MANIFEST).max_by_key(|it| it.floor);

@@ -1,6 +1,6 @@
 //! Starts that salvage several segments and then trim the history, and are cut short at every step.
 
-use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
+use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, Salt, SimDisk};
 use kestrel_types::Height;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,5 +100,24 @@ fn a_start_that_is_cut_short_at_any_step_loses_nothing_that_is_retained() {
                 }
             }
         }
+    }
+}
+
+/// The removals are not durable when the start draws a new salt.
+#[test]
+fn a_power_cut_brings_back_no_small_file_beside_one_with_a_new_salt() {
+    let open = |disk: &SimDisk, salt| {
+        let owner = HistoryOwner { salt: Salt([salt; _]), ..HistoryOwner::default() };
+        History::open_at(disk.clone(), options(1), owner).map(drop)
+    };
+    for (steps, seed) in (0..12).flat_map(|steps| (0..64).map(move |seed| (steps, seed))) {
+        let disk = SimDisk::new();
+        open(&disk, 1).unwrap();
+        ["history-manifest", "history-floor-0"].iter().for_each(|it| disk.remove(it).unwrap());
+        disk.fail_after(steps);
+        _ = open(&disk, 2);
+        disk.lose_power(seed);
+        disk.heal();
+        open(&disk, 3).unwrap_or_else(|error| panic!("after {steps} steps: {error}"));
     }
 }
