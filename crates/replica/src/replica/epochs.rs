@@ -116,6 +116,9 @@ impl Replica {
 
     /// A machine that was restored with its memory must find that out before it enters an epoch again. Its
     /// peers send it no heartbeats of the old epoch, so their evidence comes with the handovers.
+    ///
+    /// Only heartbeats of the new epoch can end a mere accusation. So a voter whose doubt lasts goes there, still
+    /// accused, and without learning whom the closing block has named.
     fn on_handovers(&mut self, Envelope { route, message, greeting, .. }: Envelope) {
         let (from, is_for_this_life) = (route.from.replica, route.to == self.shell.peers.me());
         if let Some(greeting) = greeting
@@ -124,10 +127,11 @@ impl Replica {
         {
             return self.halt(Halt::Restored(evidence));
         }
-        if let Message::Handovers(all) = message
-            && (!self.memory.is_accused() || !self.is_voter())
-        {
+        let Message::Handovers(all) = message else { return };
+        if !self.memory.is_accused() || !self.is_voter() {
             self.learn_handovers(all, Some(from));
+        } else if self.memory.lasting_doubt().is_some() {
+            self.learn_handovers(all.into_iter().map(|it| it.handover.into()), None);
         }
     }
 
@@ -140,7 +144,9 @@ impl Replica {
         from: Option<ReplicaId>,
     ) {
         let (before, now) = (self.epochs.newest(), self.shell.clock.monotonic);
-        let was_serving = self.mode.is_trusted() && self.standing() == Standing::Active;
+        let was_serving = self.mode.is_trusted()
+            && self.standing() == Standing::Active
+            && self.memory.lasting_doubt().is_none();
         for mut transition in transitions {
             let voters =
                 [self.epochs.voters_from(self.log.epoch()), transition.handover.roster.voters()];

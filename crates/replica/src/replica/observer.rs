@@ -141,12 +141,14 @@ impl Replica {
 
     /// An observer goes where the members are served, if that timeline has kept all that it holds.
     fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat, route: Route) {
-        // Observers stay in the old timeline until the new one serves, and must not draw a blank disk back.
-        let is_left_behind = !self.shell.peers.voters().contains(route.from.replica)
-            && timeline.first_term < self.shell.peers.timeline().first_term;
+        // Observers serve reads in the old timeline until the new one serves, and an old roster may call one a
+        // voter. So only a voter's blank disk goes back to an earlier timeline, and only after another voter.
+        let may_go_back = self.is_blank() && self.shell.peers.voters().contains(route.from.replica);
+        if timeline.first_term < self.shell.peers.timeline().first_term && !may_go_back {
+            return;
+        }
         // A voter's blank disk is needed before that timeline can serve, and so may a later epoch's newcomer be.
-        let is_serving =
-            is_serving || self.is_blank() && !is_left_behind || route.epoch > self.epochs.newest();
+        let is_serving = is_serving || self.is_blank() || route.epoch > self.epochs.newest();
         let cx = &mut self.shell.context();
         let is_later = timeline.first_term > self.log.term() || self.log.is_at_genesis();
         let is_own_served = observer::choose_source(cx).is_some();

@@ -41,6 +41,10 @@ impl Verifier for Renewed {
         &self.1
     }
 
+    fn with_verified(&self, handovers: Vec<Handover>) -> Option<Arc<dyn Verifier>> {
+        Some(Arc::new(Self(Credulous(self.0.0), handovers)))
+    }
+
     fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {
         true
     }
@@ -466,6 +470,31 @@ fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
         assert!(first.serving && first.ordered < Height(9));
         assert_eq!(third.timeline == timeline, joins);
         assert_eq!(first.peers[1].standing.is_some(), joins);
+    }
+}
+
+/// A voter that has been given the order of a recovery is an observer by the rosters that it knows, until it has
+/// learnt the last handover.
+#[test]
+fn an_empty_disk_that_is_no_voter_follows_into_a_later_timeline_and_never_back() {
+    let on = |timeline: &Timeline, disk_state| {
+        let hard_state = HardState { term: timeline.first_term, voted_for: None };
+        Recovered { timeline: timeline.clone(), hard_state, ..disk(disk_state) }
+    };
+    let (old, new) = (Timeline::default(), branch(0, 0));
+    for (served, own) in [(&new, &old), (&old, &new)] {
+        let disks = [Current, Current, Current].map(|it| on(served, it));
+        let disks = (0..).zip(disks.into_iter().chain([on(own, Stale)]));
+        let mut machines = Vec::from_iter(disks.map(|(id, disk)| Machine::new(id, disk)));
+        let mut clock = Clock::default();
+        while clock.monotonic < 5 * SECOND {
+            clock = Clock::at(clock.monotonic + STEP);
+            for sent in Vec::from_iter(machines.iter_mut().flat_map(|it| it.step(clock))) {
+                machines[sent.route.to.replica.index()].replica.handle(clock, Event::Message(sent));
+            }
+        }
+        assert!(machines[0].replica.status(clock).serving);
+        assert_eq!(machines[3].replica.status(clock).timeline, new);
     }
 }
 

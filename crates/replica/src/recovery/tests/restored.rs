@@ -918,6 +918,35 @@ fn within_a_bare_majority_those_that_one_clock_accuses_wait_for_a_fifth_replica(
     }
 }
 
+/// Its peers have gone on to the next epoch, and answer its heartbeats with the handover alone.
+#[test]
+fn an_accused_voter_takes_a_handover_once_its_doubt_has_lasted_and_stays_accused() {
+    let mut cluster = Cluster::serving();
+    let key = SigningKey::from_bytes(&[0; 32]).verifying_key();
+    let roster = Roster { epoch: Epoch(1), ..Roster::founding([key; 7]) };
+    let (balances, remainder) = Default::default();
+    let id = RosterId { epoch: roster.epoch, hash: roster.hash() };
+    let last = cluster.status(0).final_header;
+    let state = state_digest(balances, id.bind(remainder));
+    let header = Header { height: last.height.next(), state, ..last };
+    let signature = |id| (ReplicaId(id), Signature::from_bytes(&[0; 64]));
+    let certificate =
+        Certificate { claim: Claim::of(&header), signatures: (0..4).map(signature).collect() };
+    let handover = Handover { header, certificate, roster, balances, remainder };
+    for id in 0..6 {
+        cluster.tell(id, Event::Handovers(vec![handover.clone()]));
+    }
+    cluster.pass(&ALL[..6], 7 * SECOND);
+
+    cluster.run(ALL, SECOND / 2);
+    assert_eq!(cluster.status(0).newest_epoch, Epoch(1));
+    assert_eq!(cluster.status(6).newest_epoch, Epoch::FIRST);
+    cluster.run(ALL, SECOND);
+    let status = cluster.status(6);
+    assert_eq!(status.newest_epoch, Epoch(1));
+    assert!(status.is_in_doubt && !status.serving);
+}
+
 /// The others have rebooted, and one of them holds the second block or a rival of it. Nobody else has the third.
 #[test]
 fn a_recovery_round_takes_back_withdrawn_blocks_unless_one_has_a_rival() {
