@@ -5,7 +5,7 @@
 //! reveals a quota, which the free space does not show.
 //!
 //! A disk can also run out of inodes. Once they are scarce, some are held back in the same way, as empty files.
-//! A quota on them is found by trying too.
+//! A quota on them is found by trying too, again and again, so that it is found before a needed file meets it.
 
 use std::{io, time::Duration};
 
@@ -20,6 +20,8 @@ const SCARCE_FILES: u64 = 1 << 16;
 const BYTES_PER_FILE: u64 = 8 << 20;
 /// The pause after an attempt to take the ballast has failed.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two trials for a quota on inodes. A replica adds far fewer files meanwhile than it tries.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How much of the disk is held back. Both amounts grow with the history, so a small ledger takes little.
 /// The default holds back nothing.
@@ -53,8 +55,8 @@ pub(crate) struct Space<D: Disk> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Inodes {
     Untried,
-    /// They were not scarce when they were tried, so none are held.
-    Plenty,
+    /// They were not scarce when they were tried, so none are held. They are tried again at this time.
+    Plenty(Duration),
     /// There are too few to hold any. They are tried again at this time.
     Lacking(Duration),
     Held,
@@ -117,17 +119,18 @@ impl<D: Disk> Space<D> {
         let scarce = self.disk.free_files().filter(|it| *it < SCARCE_FILES);
         let is_due = match self.inodes {
             Inodes::Untried => true,
-            Inodes::Plenty => scarce.is_some(),
+            Inodes::Plenty(trial_at) => scarce.is_some() || now >= trial_at,
             Inodes::Lacking(retry_at) => now >= retry_at,
             Inodes::Held | Inodes::Miscounted => false,
         };
         if is_due {
-            let is_plenty = scarce.is_none() && self.inodes == Inodes::Untried;
+            let is_plenty =
+                scarce.is_none() && matches!(self.inodes, Inodes::Untried | Inodes::Plenty(_));
             let may_fit = scarce.is_none_or(|free| free == 0 || free >= 2 * BALLAST_FILES);
             self.inodes =
                 match may_fit && self.hold_files(if is_plenty { 0 } else { BALLAST_FILES })? {
                     false => Inodes::Lacking(now + RETRY_INTERVAL),
-                    true if is_plenty => Inodes::Plenty,
+                    true if is_plenty => Inodes::Plenty(now + TRIAL_INTERVAL),
                     true if scarce == Some(0) => Inodes::Miscounted,
                     true => Inodes::Held,
                 };

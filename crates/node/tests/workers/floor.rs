@@ -191,6 +191,17 @@ fn a_replica_that_has_reached_a_quota_on_inodes_starts_again_and_says_so_until_t
 }
 
 #[test]
+fn a_running_replica_finds_a_quota_on_inodes_before_a_write_meets_it() {
+    for (spare, room) in [(40, Some(Room::Exhausted)), (200, None)] {
+        let (host, mut rig) = host(4);
+        host.disk.limit_files(Some(host.disk.list().unwrap().len() + spare));
+        (0..3).for_each(|_| _ = tick(&mut rig).unwrap());
+        assert_eq!(last_room(&rig), room);
+        rig.settle(79..=99).unwrap();
+    }
+}
+
+#[test]
 fn the_replica_is_told_when_room_runs_low_and_when_it_is_back() {
     let (host, mut rig) = host(8);
     host.disk.limit_capacity(host.disk.used_bytes() + 100_000);
