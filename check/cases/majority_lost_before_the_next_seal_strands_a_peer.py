@@ -1,52 +1,16 @@
-# Verdict: fails (known)
-"""Replica 2 is down, and the floor rises past it. Replica 0 restarts on a full disk, and deletes the old blocks.
+# Verdict: holds (known)
+"""Replica 2 is down, and the floor rises past it. Replica 0 restarts on a full disk, and hears replica 1.
 
 Replica 1 then dies for good, before the floor's snapshot is saved. Space is freed, and replica 2 comes back.
 Promised: only "without a connected majority, or under overload" may transfers stall.
-What happens: replica 2 can get neither the blocks nor a sealed snapshot, and no new seal comes without it.
-With --control the disk has room.
+What happens: replica 0 has deleted the old blocks. Replica 2 can get neither those nor a sealed snapshot, and no new
+seal comes without it. With --control the disk has room.
 """
 
-import atexit
-import subprocess
+from full_disk_kit import lose_the_majority, settles
+from known_kit import verdict
 
-from known_kit import IS_CONTROL, Site, transfer, until, verdict
-
-LINK = {"transfers": [transfer(101, 205, 1, reference="r" * 64)] * 16}
-# The retention only makes the segments small, as no archiver runs.
-site = Site(replicas=3, sets=["storage.retention_mib=1", "storage.snapshot_interval_blocks=10"])
-disk, slow = site.data(0), site.home / "slow"
-disk.mkdir()
-subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m,mode=700", "tmpfs", disk], check=True)
-atexit.register(subprocess.run, ["umount", "--lazy", disk])
-slowly = {"LD_PRELOAD": site.shim("slow_snapshot"), "SLOW_SNAPSHOT": str(slow)}
-site.start(0, 1, env=slowly)
-site.start(2)
-site.bootstrap()
-site.stop(2)
-for nth in range(40):
-    requests = [{"seq": str(160 * nth + k), "linked": LINK} for k in range(160)]
-    assert "answers" in site.api(0, "/v1/batches", {"client": "1", "requests": requests})
-until(
-    "a snapshot",
-    lambda: site.balance(0) and any(int(it.name.split("-")[-1]) >= 40 for it in disk.glob("snapshot-*[0-9]")),
+site = lose_the_majority(does_snapshot_fit=True)
+verdict(
+    not settles(site, 90) and "nothing has settled for 90 s, although two replicas of three are connected and have room"
 )
-slow.touch()
-site.raise_floor(floor := site.next_height())
-until("the floor", lambda: site.api(0, "/v1/feed?from_earliest=true", member=3)["next"]["height"] == floor)
-site.stop(0)
-print("before:", *sorted(it.name for it in disk.iterdir()))
-oldest = min(disk.glob("history-*.blocks"))
-(disk / "other").mkdir()
-if not IS_CONTROL:
-    subprocess.run(["dd", "if=/dev/zero", f"of={disk}/other/filler", "bs=1M", "count=600"], capture_output=True)
-site.start(0, env=slowly)
-until("the deletion", lambda: IS_CONTROL or not oldest.exists())
-site.stop(1)
-slow.unlink()
-(disk / "other/filler").unlink(missing_ok=True)
-assert site.running[0].poll() is None, site.last_words(0)
-site.start(2)
-code, _ = site.attempt("transfer --from 101 --to 205 --amount 1 --deadline-ms 30000", 1)
-print(site.status().get("summary"), *(site.home / "2.log").read_text().splitlines()[-3:], sep="\n")
-verdict(code != 0 and "nothing has settled for 30 s, although two replicas of three are connected and have room")

@@ -1,13 +1,13 @@
-# Verdict: fails (K20)
+# Verdict: holds (K20)
 """An observer is down while its cluster is rolled back to 0.3.0 just at the end of rules 2, and is upgraded again.
 
 Promised (docs/versions.md): a cluster upgrades one replica at a time.
 What happens: the upgraded observer fetches the block that 0.3.0 certified without the change, and stops as diverged.
-The case also shows the way out, which is to start it again. With --control the first upgrade is left out.
+With --control the first upgrade is left out.
 """
 
 from cluster import KESTREL
-from disks_kit import OPENING, verdict, wait_for
+from disks_kit import OPENING, verdict
 from rollback_kit import found, upgrade_and_roll_back
 
 OBSERVER = 7
@@ -19,16 +19,6 @@ site.stop(OBSERVER)
 upgrade_and_roll_back(site)
 site.start(0, OBSERVER, program=KESTREL)
 assert site.ready(0) and site.pay(0, 3, 1)["verdict"] == "settled"
-if site.ready(OBSERVER):
-    verdict(site.balance(OBSERVER) != OPENING - 3 and "the observer shows a wrong balance")
-why = site.last_words(OBSERVER)
-
-
-def restarts_and_serves():
-    site.stop(OBSERVER)
-    site.start(OBSERVER, program=KESTREL)
-    return site.ready(OBSERVER) and site.balance(OBSERVER) == OPENING - 3
-
-
-wait_for(restarts_and_serves, "each start has passed one more of those blocks")
-verdict(f"the upgraded observer stops: {why[:60]}")
+if not site.ready(OBSERVER):
+    verdict(f"the upgraded observer stops: {site.last_words(OBSERVER)[:60]}")
+verdict(site.balance(OBSERVER) != OPENING - 3 and "the observer shows a wrong balance")

@@ -41,6 +41,11 @@ pub enum Fatal {
     /// The process's memory may have gone back. It starts again by itself, without its boot marker unless it was vouched for.
     #[error(fmt = describe_restored)]
     Restored(Restored),
+    /// It starts again by itself. That start reproduces the certified result, or stops as diverged.
+    #[error(
+        "release 0.3.0 may have certified the block that ends rules 2 without their end, so it is executed again"
+    )]
+    Replay,
     /// This replica cannot reproduce what a majority certified, although every checksum passes. The
     /// fault may be in its files, or in the program, the settings or the genesis.
     #[error("{0}. {DIVERGED}")]
@@ -49,7 +54,9 @@ pub enum Fatal {
 
 fn describe_restored(evidence: &Restored, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
     match evidence {
-        Restored::Vouched => write!(f, "{evidence}, and its machine may have been paused"),
+        _ if evidence.is_ruled_out() => {
+            write!(f, "{evidence}, and its machine may have been paused")
+        }
         _ => write!(
             f,
             "this machine was paused or restored from a snapshot: {evidence}. The replica starts again, and \

@@ -2,7 +2,7 @@
 
 use std::{io, mem, time::Duration};
 
-use kestrel_replica::{Event, Halt, LogJob, Restored};
+use kestrel_replica::{Event, Halt, LogJob};
 use kestrel_store::{Disk, Log};
 use kestrel_types::{BlockId, Height, Record};
 
@@ -29,7 +29,12 @@ impl LogWork {
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
-            Self::Job(LogJob::Superseded | LogJob::SaveClocks(_) | LogJob::VoidBootMarker)
+            Self::Job(
+                LogJob::Superseded
+                | LogJob::SaveClocks(_)
+                | LogJob::SaveDateGain(_)
+                | LogJob::VoidBootMarker,
+            )
             | Self::Halt(Halt::Replaced | Halt::Restored(_) | Halt::LeftOut) => false,
             _ => true,
         }
@@ -107,6 +112,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                 LogWork::Job(LogJob::SaveClocks(it)) => {
                     self.log.save_clocks(&it.0, &it.1, it.1.dated_at_ms)
                 }
+                LogWork::Job(LogJob::SaveDateGain(it)) => self.log.save_date_gain(&it)?,
                 LogWork::Job(LogJob::VoidBootMarker) => self.log.void_boot_marker()?,
                 LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {
@@ -118,7 +124,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                     return Err(Fatal::Replaced);
                 }
                 LogWork::Halt(Halt::Restored(evidence)) => {
-                    if evidence != Restored::Vouched {
+                    if !evidence.is_ruled_out() {
                         self.log.void_boot_marker()?;
                     }
                     if evidence.is_certain() {
@@ -128,6 +134,11 @@ impl<D: Disk> Worker for LogWorker<D> {
                 }
                 LogWork::Halt(Halt::LeftOut) => return Err(Fatal::Unusable(LEFT_OUT.into())),
                 LogWork::Halt(Halt::Upgrade(needed)) => return Err(needed.into()),
+                LogWork::Halt(Halt::Replay(certificate)) => {
+                    self.log.append(Record::Certificate(*certificate));
+                    self.log.sync()?;
+                    return Err(Fatal::Replay);
+                }
                 LogWork::Halt(Halt::Diverged(divergence)) => {
                     // The next start must reproduce the certified header, or stop again.
                     self.log.append(Record::Certificate(divergence.theirs.clone()));

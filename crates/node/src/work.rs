@@ -98,6 +98,8 @@ pub enum ArchiveWork {
     SyncThen(Height, SnapshotWork),
     /// A snapshot at this height is durable with the proof of its seal, so no replica needs a block below it.
     SnapshotSaved(Height),
+    /// A snapshot did not fit on the disk.
+    SnapshotGivenUp,
     /// The oldest snapshot that is on loan. Its borrower will need the blocks above it next.
     SnapshotLent(Option<Height>),
     /// The ledger's final state no longer holds every payment id.

@@ -40,6 +40,7 @@ use kestrel_types::{
     TimeState, Timestamp, is_plausible_date,
 };
 
+pub use self::steps::DateGain;
 pub(crate) use self::suspicion::Hearing;
 use self::{
     age::Age,
@@ -159,6 +160,16 @@ impl LedgerClock {
             stamp_age: Age::new(clock.raw),
             state: TimeState::default(),
         }
+    }
+
+    /// The same clock, going on from the sum of the steps that an earlier process has saved.
+    pub(crate) fn with_gain(self, saved: DateGain) -> Self {
+        Self { steps: Steps::new(saved), ..self }
+    }
+
+    /// Returns that sum if it is to be saved.
+    pub(crate) fn take_unsaved_gain(&mut self) -> Option<DateGain> {
+        self.steps.take_unsaved()
     }
 
     /// From now on these replicas' clocks count.
@@ -293,7 +304,15 @@ impl LedgerClock {
             return Timestamp(0);
         }
         self.hearsay.hear(since_epoch(date_min), self.hearsay_max(clock), clock.raw);
-        self.credible(date_min, clock)
+        self.credible(date_min, clock).min(timestamp(self.stamp_max(clock)))
+    }
+
+    /// The latest date for a block that is cut now. Clocks that are far behind bound no peer's word, but the
+    /// voters, this one included, still judge the block by them.
+    fn stamp_max(&self, clock: Clock) -> Duration {
+        let now = self.now(clock);
+        let is_set_back = now.date_max.is_some_and(|it| self.is_ledger_far_past(it));
+        is_set_back.then(|| self.bounds.date_max(now)).flatten().unwrap_or(Duration::MAX)
     }
 
     fn credible(&self, date: Timestamp, clock: Clock) -> Timestamp {
@@ -318,9 +337,8 @@ impl LedgerClock {
     }
 
     pub(crate) fn on_executed(&mut self, state: TimeState) {
-        if std::mem::replace(&mut self.state, state).confirmed_date != state.confirmed_date {
-            self.steps = Steps::default();
-        }
+        self.state = state;
+        self.steps.on_confirmed(state.confirmed_date);
     }
 
     /// Reads this replica's own wall clock, and returns what to tell the peers.
@@ -334,6 +352,7 @@ impl LedgerClock {
             date_min: self.date_to_report(clock),
             is_first_hand: self.is_first_hand,
             stamp_age_us: if counts { micros(self.stamp_age.at(clock.raw)) } else { 0 },
+            limit: self.steps.report(clock.raw),
         }
     }
 
@@ -365,6 +384,7 @@ impl LedgerClock {
             self.date_min = raised(self.date_min);
             self.peers_date_min = raised(self.recent_peers_date_min(now));
         }
+        self.steps.hear(from, report.limit, now);
         if let Some(delay) = delay {
             self.walls.read(from, (report.wall, report.is_first_hand), delay, now);
         }
@@ -429,7 +449,7 @@ impl LedgerClock {
     /// The times for a block that is cut now.
     pub(crate) fn block_time(&self, clock: Clock) -> BlockTime {
         let (last, age) = (since_epoch(self.stamp.date), self.stamp_age.at(clock.raw));
-        let date_min = self.date_min(clock).map(since_epoch);
+        let date_min = self.date_min(clock).map(|it| since_epoch(it).min(self.stamp_max(clock)));
         let date = |elapsed: Duration| match date_min {
             Some(min) => since_epoch(clock.wall).clamp(min, min + LEAD_MAX).max(last + elapsed / 2),
             None if last.is_zero() => last,
@@ -446,6 +466,7 @@ impl LedgerClock {
         let date_max = since_epoch(self.stamp.date) + TICK_INTERVAL_MAX;
         wait.is_zero()
             || self.date_min.is_some_and(|bound| bound.at(clock.raw) >= date_max)
+                && self.stamp_max(clock) >= date_max
             || self.stamp_age.at(clock.raw) >= wait.clamp(TICK_INTERVAL_MIN, TICK_INTERVAL_MAX)
     }
 
@@ -471,12 +492,14 @@ impl LedgerClock {
         }
         let known = self.date_min.map(|bound| bound.at(now));
         let counted = since_epoch(self.stamp.date) + self.stamp_age.at(now);
+        let reached = counted.max(known.unwrap_or_default());
+        self.steps.heed_peers(self.walls.voters(), reached, now);
         if since_epoch(self.state.confirmed_date).abs_diff(earliest) > DATE_JUMP_MAX {
             if known.is_some_and(|known| self.overrules(known, earliest, now)) {
                 return;
             }
             // Nothing tells such clocks from a long blackout, or from a pause of the machines that ran.
-            let date_max = self.steps.date_max(counted.max(known.unwrap_or_default()), now);
+            let date_max = self.steps.date_max(reached, now);
             if earliest > date_max {
                 // Steps that add up are overruled as one jump would be.
                 let is_overruled = known.is_some_and(|known| earliest <= known + DATE_JUMP_MAX)

@@ -48,7 +48,9 @@ impl Failure {
             Self::Fatal(Fatal::Diverged(_)) => 65,
             Self::Bug(_) => 70,
             Self::Fatal(Fatal::Disk(_)) => 74,
-            Self::Occupied(_) | Self::Untimely(_) | Self::Fatal(Fatal::Restored(_)) => 75,
+            Self::Occupied(_)
+            | Self::Untimely(_)
+            | Self::Fatal(Fatal::Restored(_) | Fatal::Replay) => 75,
             Self::Config(_)
             | Self::Fatal(Fatal::Unusable(_) | Fatal::Upgrade(_) | Fatal::Replaced) => 78,
         }
@@ -56,7 +58,9 @@ impl Failure {
 
     /// Ends the whole process now. Stopping at any moment is safe, and going on is not.
     pub fn exit(self) -> ! {
-        if matches!(self, Self::Fatal(Fatal::Restored(_))) && !IS_STOPPING.load(Ordering::SeqCst) {
+        if matches!(self, Self::Fatal(Fatal::Restored(_) | Fatal::Replay))
+            && !IS_STOPPING.load(Ordering::SeqCst)
+        {
             tracing::error!("the replica restarts: {self}");
             restart();
         }

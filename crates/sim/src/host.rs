@@ -135,7 +135,7 @@ impl World {
                 });
                 death
             }
-            (Fatal::Diverged(_), _) if miscomputes => {
+            (Fatal::Diverged(_) | Fatal::Replay, _) if miscomputes => {
                 self.marks.hit(Mark::StoppedByDivergence);
                 Death::Process
             }

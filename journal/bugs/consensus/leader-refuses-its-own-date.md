@@ -1,6 +1,6 @@
 # A leader takes a peer's date, and then withholds its vote from its own blocks
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -24,8 +24,19 @@ By the code, the leader withholds its vote until the lead is down to 100 s, whic
 
 ## Fix
 
-None yet. A leader should not give a block a date that it would refuse as a voter. `block_time` already limits a block's elapsed time in that way, but not its date.
+While the clocks are over half a day behind the ledger, a leader gives a block no date that leads by over 80 s, by the count with which it judges blocks as a voter. Voters accept 90 s.
+The bound holds for its own date, for the dates that come with batches, and for the block that an idle leader cuts to move the date.
+
+| Option | Outcome |
+|---|---|
+| A leader always votes for its own blocks | Voters that missed the first step would still refuse them, under each leader in turn. |
+| Voters also accept what a peer has told them | A stolen replica could then carry the date any distance while four clocks are wrong. |
+| Hold the lead to 10 s, as for the elapsed time | A leader that has restarted could not account for the minute between two blocks of an idle ledger, and would date payments 50 s back. |
 
 ## Test
 
-None. The seed fails at `59f1f8d7`. Later changes redrew it without touching the cause, and it needs a directed test.
+`a_leader_takes_no_date_from_a_peer_for_which_it_would_withhold_its_vote`.
+
+## Cost
+
+While four clocks are that far behind, a leader that cannot account for over 80 s leaves the date behind by the rest, until they are corrected.

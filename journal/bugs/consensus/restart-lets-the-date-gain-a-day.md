@@ -1,6 +1,6 @@
 # Each restart lets wrong clocks carry the date another day ahead
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,12 +8,29 @@ A review of the known issues found it. All clocks step 23 hours ahead, the repli
 
 ## Cause
 
-A replica adds up the steps that it has followed only in memory.
+A replica added up the steps that it had followed only in memory. One that had forgotten them was enough, since the others follow a date that a peer has reached.
 
 ## Fix
 
-None yet. It should store the first date that it followed.
+Each replica keeps the sum in the file `date-gain`, and tells its limit in its heartbeats while the sum is over a minute. A replica takes the limit of enough peers to make a majority with it, and of at least two.
+
+| Option | Outcome |
+|---|---|
+| Keep the first date and the raw clock beside the boot marker | A reboot forgets it. |
+| Keep the sum on the disk alone | A replica that was down during a step, or is rebuilt, would follow the next one and lead the others on. |
+| Hear it from the peers alone | A blackout forgets it. |
+| Derive it from the blocks' dates and elapsed times | A blackout is missing from the elapsed time too, so blackouts would add up. It would also need new rules. |
+| The disk and the peers | Chosen. |
+
+A sum that outlives the process would also gather the raw clock's drift, and reach a day after some decades. So it shrinks by a thousandth of the time that passes.
+One peer's word is never taken, since a pause of its machine looks like a step to it.
+
+A step while all replicas are down still looks like a longer blackout, and is not added.
 
 ## Test
 
-[`restart_lets_wrong_clocks_add_another_day`](../../../check/cases/restart_lets_wrong_clocks_add_another_day.py) is expected to fail.
+[`restart_lets_wrong_clocks_add_another_day`](../../../check/cases/restart_lets_wrong_clocks_add_another_day.py), `steps_add_up_across_restarts_absences_and_lost_disks` and `one_machines_pause_does_not_shorten_the_blackout_that_needs_no_operator`.
+
+## Cost
+
+Wire version 7, in which such heartbeats are about 16 bytes longer. After steps, or after a pause of all machines, the blackout that needs no confirmation is shorter by their sum. A confirmation ends the count.

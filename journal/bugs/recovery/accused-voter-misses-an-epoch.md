@@ -1,6 +1,6 @@
-# In the simulator, an accused voter that has missed an epoch never comes back
+# An accused voter that had missed an epoch never came back
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -19,14 +19,15 @@ Both rules are older than the change that redrew the seed.
 A server has a way out that the simulator lacks. Its links learn the handovers in their handshake, and [`share_handovers`](../../../crates/server/src/runtime/rounds.rs) gives them to the replica after a second, accused or not.
 [An earlier fix](moved-peer-accuses.md#what-was-tried-or-ruled-out) was withdrawn for that reason. The simulator never sends that event, and no test of real processes is known to cover this case.
 
+Seeds 762, 1002, 1102 and 1402 of a later sweep have the same cause. In 1402 the epoch closes a second after the voter's links have come up, so no handshake need follow.
+
 ## Fix
 
-None yet. The simulator should pass on handovers as the links do, to any replica that has lacked them for a second while it is in touch with a peer that has them.
-That also puts the entry of an accused replica into an epoch under the oracles. It redraws the seeds in which a replica lags by an epoch, so it needs a new sweep.
+A voter whose doubt has lasted for a second takes its peers' handovers, as a server already took those of its links. It stays accused, does not call itself serving, and is not told whom the closing block has named.
+In the new epoch its heartbeats are answered again, so it is acquitted or gives up its boot marker by the usual rule.
 
-In a trial, the simulator gave a peer's handovers to any replica in doubt that lacked them, once all had been healed. The seed then passed: replica 0 installed a snapshot, entered epoch 7, and was trusted by a barrier after 2.7 s.
-No other seed was run with that change.
+The first plan was to have the simulator pass on handovers as the links do, and in a trial seed 322 then passed. But that leaves the way out to a handshake, and to code that no oracle watches.
 
 ## Test
 
-`every_seed_that_is_known_to_fail_still_does`, with seeds 42 and 82. Seed 322 fails at `59f1f8d7`. In both new traces replica 4 is accused after a restore, and gets only handovers to the end.
+`an_accused_voter_takes_a_handover_once_its_doubt_has_lasted_and_stays_accused`. The four seeds pass too.

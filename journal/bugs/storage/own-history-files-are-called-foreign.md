@@ -1,6 +1,6 @@
 # A replica that has lost files refuses its own history as another directory's
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,15 +8,19 @@ In plain seed 914133130, replica 1 refused to start, saying that `history-manife
 
 ## Cause
 
-It is not explained. The two files hold different salts, which [`Manifest::read_own`](../../../crates/store/src/history/manifest.rs) refuses.
+The replica loses `history-floor-0` and then `history-manifest`, and neither removal is synced. A start finds neither file and no blocks, so it draws a new salt and writes a manifest. Its disk stops before the directory is synced, and the power fails.
+The new name survives and the first removal does not, so the old `history-floor-0` is back beside a manifest with another salt. [`Manifest::read_own`](../../../crates/store/src/history/manifest.rs) refuses that.
 
-The replica loses `history-floor-0`, moves to another host, returns to the disk that it had left, and loses `history-manifest` too. Its disk stops during the next start, and the power then fails.
-A start that finds neither file, and no blocks, draws a new salt. So our guess is that the interrupted start left a file with the new salt beside one with the old. Whether a real disk can do that, or only the simulated one, was not checked.
+The contract of `Disk` allows it. A file system that keeps changes of names in order would not do it.
 
 ## Fix
 
-None yet. The message says to take both files out, which was not tried.
+A start that finds neither file syncs the directory before it writes one.
 
 ## Test
 
-`every_seed_that_is_known_to_fail_still_does`.
+`a_power_cut_brings_back_no_small_file_beside_one_with_a_new_salt`, which cuts the power at each step of that start.
+
+## Cost
+
+One more sync in the first start of a directory.

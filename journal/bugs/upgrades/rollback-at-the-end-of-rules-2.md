@@ -1,6 +1,6 @@
 # A rollback just at the end of rules 2 leaves a history that no later release can execute
 
-**Status:** open for a replica that has yet to fetch that block. Stored data opens.
+**Status:** fixed.
 
 ## How it showed
 
@@ -17,8 +17,8 @@ A ledger that executes final blocks again first heeds their headers. Rules never
 An archiver, an audit, a restore and a salvage have every header at hand. A start heeds only logged headers that a certificate confirms, since a lone voter of 0.3.0 logs its own header for the block that did end rules 2.
 That was not enough: a replica that has diverged there has logged only its own header, and 0.3.0 does not replace it. So where the certificate does not come out, a start tries each block that ends rules 2 without the change.
 
-A replica that catches up gets no headers, so it still stops as diverged. It would have to roll back and try again at the certificate, in the protocol's core. That has not been built.
-It has logged the certificate by then, so its next start passes that block.
+A replica that catches up gets no headers, and so stopped as diverged. If it has ended rules 2 above its final block, it now logs the certificate and restarts by itself, once for each such block.
+That start reproduces the certified result, or stops as diverged. To roll back and try again without a restart would have put a second copy of that search into the protocol's core.
 
 Marking the log, so that 0.3.0 refuses to start on it, was rejected. It opens no history that already has such a block, and refuses a rollback that is promised to work.
 
@@ -27,4 +27,4 @@ An independent test of an audit, a backup, two restores and three voters found n
 ## Test
 
 [`rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded`](../../../check/cases/rollback_after_a_blackout_at_the_end_of_rules_2_cannot_be_upgraded.py) holds, and so does `a_history_is_replayed_wherever_its_voters_ended_rules_2`.
-[`replica_that_missed_a_rollback_at_the_end_of_rules_2_diverges`](../../../check/cases/replica_that_missed_a_rollback_at_the_end_of_rules_2_diverges.py) is expected to fail.
+[`replica_that_missed_a_rollback_at_the_end_of_rules_2_diverges`](../../../check/cases/replica_that_missed_a_rollback_at_the_end_of_rules_2_diverges.py) holds too.

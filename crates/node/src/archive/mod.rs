@@ -12,7 +12,7 @@ mod resolve;
 
 use std::{io, sync::Arc, time::Duration};
 
-use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
+use kestrel_replica::{ArchiveJob, Event, Expendable, FinalBlocks, Message};
 use kestrel_store::{Disk, History, HistoryReader};
 use kestrel_types::{Certificate, Height, Verifier};
 
@@ -48,6 +48,8 @@ pub struct ArchiveWorker<D: Disk> {
     snapshot: Height,
     /// The state that this process started from. Its own next start needs no block up to there.
     start: Height,
+    /// Whether a snapshot has not fitted on the disk since the last sealed one did.
+    has_given_up_snapshot: bool,
     /// The last [`ArchiveWork::SnapshotLent`].
     lent: Option<Height>,
     /// Jobs for the snapshot worker, and the height that the history must reach for each.
@@ -72,6 +74,7 @@ impl<D: Disk> ArchiveWorker<D> {
             backfill,
             snapshot,
             start,
+            has_given_up_snapshot: false,
             lent,
             waiting,
             upkeep,
@@ -145,7 +148,8 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.history.raise_floor(floor);
                 out(Work::Replica(Event::Floor(floor)));
             }
-            ArchiveJob::MakeRoom(height) => {
+            ArchiveJob::MakeRoom(Expendable { at_once, as_last_resort }) => {
+                let height = if self.has_given_up_snapshot { as_last_resort } else { at_once };
                 self.snapshot = self.snapshot.max(height.min(self.start));
             }
             ArchiveJob::Tick(tick) => {
@@ -217,7 +221,11 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
             match job {
                 ArchiveWork::Job(job) => self.handle(job, now, out)?,
                 ArchiveWork::SyncThen(height, job) => self.waiting.push((height, job)),
-                ArchiveWork::SnapshotSaved(height) => self.snapshot = self.snapshot.max(height),
+                ArchiveWork::SnapshotSaved(height) => {
+                    (self.snapshot, self.has_given_up_snapshot) =
+                        (self.snapshot.max(height), false);
+                }
+                ArchiveWork::SnapshotGivenUp => self.has_given_up_snapshot = true,
                 ArchiveWork::IdsForgotten => self.history.note_forgotten_ids(),
                 ArchiveWork::SnapshotLent(height) => self.lent = height,
             }

@@ -112,6 +112,7 @@ pub fn boot<D: Disk>(
         disk_state,
         clocks,
         witnesses,
+        date_gain: log.saved_date_gain()?.unwrap_or_default(),
         epochs: StoredEpochs { transitions, entered: entered.epoch, tenure: log.tenure() },
         hard_state,
         generations,

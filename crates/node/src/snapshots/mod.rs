@@ -185,7 +185,7 @@ impl<D: Disk> SnapshotWorker<D> {
         let slice_bytes = self.options.slice_bytes.saturating_mul(self.turns.slice_scale());
         let written = saving.write_slice(slice_bytes);
         if written.as_ref().is_err_and(|it| self.is_out_of_room(it)) {
-            return self.give_up(now);
+            return self.give_up(now, out);
         }
         let bytes = written? as u64;
         self.turns.spend(now, bytes);
@@ -209,11 +209,12 @@ impl<D: Disk> SnapshotWorker<D> {
         error.kind() == io::ErrorKind::StorageFull && self.room != Room::Ample
     }
 
-    fn give_up(&mut self, now: Duration) -> Result<(), Fatal> {
+    fn give_up(&mut self, now: Duration, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
         tracing::warn!("gave up a snapshot, because the disk has no room for it");
         self.saving.take().map(|saving| saving.draft.abandon()).transpose()?;
         self.store.disk().sync()?;
         self.seals.postpone(now + NO_ROOM_PAUSE);
+        out(Work::Archive(ArchiveWork::SnapshotGivenUp));
         Ok(())
     }
 
@@ -358,6 +359,9 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     if mem::replace(&mut self.room, room) != room {
                         tracing::warn!(?room, "the room on the disk has changed");
                         out(Work::Replica(Event::Room(room)));
+                        if room == Room::Ample {
+                            self.seals.postpone(now);
+                        }
                     }
                 }
                 SnapshotWork::Job(SnapshotJob::Keys(verifier)) => {
@@ -372,7 +376,9 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     self.receive(route, &bytes, now, out)?;
                 }
                 SnapshotWork::Save(snapshot) => match self.save(*snapshot) {
-                    Err(Fatal::Disk(error)) if self.is_out_of_room(&error) => self.give_up(now)?,
+                    Err(Fatal::Disk(error)) if self.is_out_of_room(&error) => {
+                        self.give_up(now, out)?
+                    }
                     saved => saved?,
                 },
                 SnapshotWork::Seals(proof) => {

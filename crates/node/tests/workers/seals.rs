@@ -6,7 +6,9 @@ use kestrel_ledger::Ledger;
 use kestrel_node::{
     ArchiveWork, ExecutionWork, SnapshotWork, SpaceOptions, Work, Worker, save_snapshot,
 };
-use kestrel_replica::{ArchiveJob, Command, Event, ExecutionJob, Room, SnapshotJob, Tick};
+use kestrel_replica::{
+    ArchiveJob, Command, Event, ExecutionJob, Expendable, Room, SnapshotJob, Tick,
+};
 use kestrel_store::{Disk, SimDisk, snapshot};
 use kestrel_types::*;
 
@@ -254,7 +256,9 @@ fn a_full_disk_is_freed_without_a_new_seal() {
     rig.command(Command::Archive(ArchiveJob::RaiseFloor(Height(44)))).unwrap();
     // The snapshots are at 10, which is sealed, and at 40.
     for (passed_by_a_majority, oldest) in [(0, 11), (20, 21), (44, 41)] {
-        rig.command(Command::Archive(ArchiveJob::MakeRoom(Height(passed_by_a_majority)))).unwrap();
+        let passed =
+            Expendable { at_once: Height(passed_by_a_majority), as_last_resort: Height(44) };
+        rig.command(Command::Archive(ArchiveJob::MakeRoom(passed))).unwrap();
         for _ in 0..50 {
             rig.now += Duration::from_millis(100);
             let tick = Tick { now: rig.now, peers: Vec::new() };
@@ -264,5 +268,45 @@ fn a_full_disk_is_freed_without_a_new_seal() {
             rig.node.history.stored(1..=44).flatten().next().unwrap().header.height,
             Height(oldest)
         );
+    }
+}
+
+#[test]
+fn blocks_that_a_peer_may_need_go_only_once_a_snapshot_has_not_fitted() {
+    for fits in [true, false] {
+        let (mut host, bytes) = (Host::new(0), (16 << 10, 16 << 10));
+        host.options.history.segment_blocks_max = 2;
+        host.options.space = SpaceOptions { ballast_bytes: bytes, reserve_bytes: bytes };
+        let mut rig = host.trusted();
+        rig.settle_blocks(&blocks(genesis(), &[10])[..44]).and_then(|()| rig.write([])).unwrap();
+        drop(rig);
+        host.disk.limit_capacity(host.disk.used_bytes());
+        let mut rig = host.boot();
+        rig.command(Command::Archive(ArchiveJob::RaiseFloor(Height(44)))).unwrap();
+        if !fits {
+            let mut ledger = genesis();
+            let last = blocks(genesis(), &[10]).swap_remove(43);
+            ledger.replay(&blocks(genesis(), &[10])[..44]).unwrap().unwrap();
+            let (header, certificate) = (last.executed.header, last.certificate.unwrap());
+            let finality = Finality { header, descendants: Vec::new(), certificate };
+            let (save, mut out) =
+                (SnapshotWork::Save((ledger.checkpoint(), finality).into()), vec![]);
+            host.disk.limit_files(Some(0));
+            rig.node.snapshots.run(rig.now, vec![save], &mut |work| out.push(work)).unwrap();
+            host.disk.limit_files(None);
+            for work in out {
+                let Work::Archive(job) = work else { continue };
+                rig.node.archive.run(rig.now, vec![job], &mut drop).unwrap();
+            }
+        }
+        let passed = Expendable { at_once: Height(0), as_last_resort: Height(44) };
+        rig.command(Command::Archive(ArchiveJob::MakeRoom(passed))).unwrap();
+        for _ in 0..50 {
+            rig.now += Duration::from_millis(100);
+            let tick = Tick { now: rig.now, peers: Vec::new() };
+            rig.command(Command::Archive(ArchiveJob::Tick(tick))).unwrap();
+        }
+        let oldest = rig.node.history.stored(1..=44).flatten().next().unwrap().header.height;
+        assert_eq!(oldest, Height(if fits { 11 } else { 41 }));
     }
 }

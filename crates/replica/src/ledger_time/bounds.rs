@@ -212,6 +212,13 @@ impl Bounds {
         self.due_at <= Some(raw)
     }
 
+    /// The latest date that an honest leader gives a block while the ledger is far ahead of the clocks.
+    pub(super) fn date_max(&self, now: Now) -> Option<Duration> {
+        let last = self.entries.back()?;
+        let spare = (TOLERANCE - HONEST_LEAD_MAX).saturating_sub(last.date_lead);
+        Some(now.peak.max(last.date + now.raw.saturating_sub(last.seen_at) + spare))
+    }
+
     /// The most elapsed time that an honest leader gives a block of this `date`. Its voters can account only
     /// for the time `since` it has been in touch with them, and for what the dates show.
     pub(super) fn elapsed_max(&self, date: Duration, since: Duration, now: Now) -> ElapsedMax {

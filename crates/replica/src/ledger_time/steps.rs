@@ -1,34 +1,120 @@
 //! Adds up the steps of the wall clocks, so that many small ones carry the date no further than one jump may.
+//!
+//! One replica that had forgotten the sum would follow another step, and the others would follow its date. So each
+//! keeps the sum on its disk. One that was down during a step, or has lost its disk, takes its peers' limit.
 
 use std::time::Duration;
 
-use kestrel_types::DATE_JUMP_MAX;
+use kestrel_types::{DATE_JUMP_MAX, ReplicaId, ReplicaMap, ReplicaSet, Timestamp};
+use serde::{Deserialize, Serialize};
 
-use super::hearsay::EXCESS_MAX;
+use super::{hearsay::EXCESS_MAX, since_epoch, timestamp, wall_clocks::READING_AGE_MAX};
+use crate::message::DateLimit;
+
+/// The sum shrinks by one part in this many of the time that passes, so that no drift of the raw clock adds up.
+const LEAK_DIVISOR: u32 = 1000;
+/// A smaller sum is not told to the peers, and a smaller change is not saved.
+const GAIN_MIN: Duration = Duration::from_mins(1);
+
+/// How far steps of the clocks have carried the date ahead since the operator's last confirmation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DateGain {
+    confirmed: Timestamp,
+    sum: Duration,
+}
 
 /// Every `now` is a reading of the raw monotonic clock, and dates count from the Unix epoch.
 #[derive(Default)]
 pub(super) struct Steps {
-    /// The first date that this process has followed since the last confirmation, and when it did.
-    origin: Option<(Duration, Duration)>,
+    gain: DateGain,
+    saved: DateGain,
+    /// The latest date that needed no confirmation when this process last followed the clocks, and when that was.
+    limit: Option<(Duration, Duration)>,
+    /// The same by each peer's last report, and when that arrived.
+    peers: ReplicaMap<(DateLimit, Duration)>,
 }
 
 impl Steps {
-    /// The latest date that needs no confirmation. The log or a peer has `reached` some date already. If that
-    /// is beyond this process's own count, others have decided, and the count ends.
-    pub(super) fn date_max(&self, reached: Duration, now: Duration) -> Duration {
-        let own = self.limit(now).filter(|limit| reached <= *limit + EXCESS_MAX);
-        own.unwrap_or(Duration::MAX).min(reached + DATE_JUMP_MAX)
+    /// Goes on from what an earlier process has saved.
+    pub(super) fn new(saved: DateGain) -> Self {
+        Self { gain: saved, saved, ..Self::default() }
     }
 
-    /// The replica goes by this date.
-    pub(super) fn follow(&mut self, date: Duration, now: Duration) {
-        if self.limit(now).is_none_or(|limit| date > limit + EXCESS_MAX) {
-            self.origin = Some((date, now));
+    /// A new confirmation ends the count.
+    pub(super) fn on_confirmed(&mut self, confirmed: Timestamp) {
+        if confirmed != self.gain.confirmed {
+            (self.gain, self.limit) = (DateGain { confirmed, sum: Duration::ZERO }, None);
         }
     }
 
+    pub(super) fn hear(&mut self, from: ReplicaId, limit: Option<DateLimit>, now: Duration) {
+        match limit {
+            Some(limit) => _ = self.peers.insert(from, (limit, now)),
+            None => _ = self.peers.remove(from),
+        }
+    }
+
+    /// Takes the limit of enough peers to make a majority with this replica, unless the date has `reached` more.
+    /// One is never enough, since a pause of its machine looks like a step to it.
+    pub(super) fn heed_peers(&mut self, voters: ReplicaSet, reached: Duration, now: Duration) {
+        let counts = |id, (limit, at): &(DateLimit, Duration)| {
+            voters.contains(id)
+                && limit.confirmed == self.gain.confirmed
+                && now <= *at + READING_AGE_MAX
+        };
+        let recent = self.peers.iter().filter(|(id, it)| counts(*id, it));
+        let theirs = recent.map(|(_, (it, at))| since_epoch(it.date_max) + now.saturating_sub(*at));
+        let mut theirs = Vec::from_iter(theirs);
+        theirs.sort_unstable();
+        // A report is some time old, and replicas that kept taking each other's would add that up.
+        let is_lower = |it: &&Duration| self.limit(now).is_none_or(|own| **it + GAIN_MIN < own);
+        let theirs = theirs.get(voters.quorum().max(3) - 2).filter(is_lower);
+        if let Some(limit) = theirs.filter(|it| reached <= **it + EXCESS_MAX) {
+            self.limit = Some((*limit, now));
+        }
+    }
+
+    /// The latest date that needs no confirmation. The log or a peer has `reached` some date already. If that
+    /// is beyond this process's own count, others have decided, and the count ends.
+    pub(super) fn date_max(&self, reached: Duration, now: Duration) -> Duration {
+        let limit = self.limit(now).unwrap_or(reached + self.allowance());
+        let own = Some(limit).filter(|limit| reached <= *limit + EXCESS_MAX);
+        own.unwrap_or(Duration::MAX).min(reached + DATE_JUMP_MAX)
+    }
+
+    /// The replica goes by this date. The time for which it was down is no step.
+    pub(super) fn follow(&mut self, date: Duration, now: Duration) {
+        let (last, at) = self.limit.unwrap_or((date + self.allowance(), now));
+        let (passed, full) = (now.saturating_sub(at), date + DATE_JUMP_MAX);
+        let limit = match last + passed {
+            limit if date > limit + EXCESS_MAX => full,
+            limit => limit + (passed / LEAK_DIVISOR).min(full.saturating_sub(limit)),
+        };
+        (self.limit, self.gain.sum) = (Some((limit, now)), full.saturating_sub(limit));
+    }
+
+    /// What the peers are told.
+    pub(super) fn report(&self, now: Duration) -> Option<DateLimit> {
+        let limit = self.limit(now).filter(|_| self.gain.sum >= GAIN_MIN)?;
+        Some(DateLimit { confirmed: self.gain.confirmed, date_max: timestamp(limit) })
+    }
+
+    /// Returns the sum if it is to be saved.
+    pub(super) fn take_unsaved(&mut self) -> Option<DateGain> {
+        let (DateGain { confirmed, sum }, saved) = (self.gain, self.saved);
+        let is_due = sum.abs_diff(saved.sum) >= GAIN_MIN
+            || confirmed != saved.confirmed && saved.sum >= GAIN_MIN;
+        is_due.then(|| {
+            self.saved = self.gain;
+            self.gain
+        })
+    }
+
+    fn allowance(&self) -> Duration {
+        DATE_JUMP_MAX.saturating_sub(self.gain.sum)
+    }
+
     fn limit(&self, now: Duration) -> Option<Duration> {
-        self.origin.map(|(date, at)| date + now.saturating_sub(at) + DATE_JUMP_MAX)
+        self.limit.map(|(date, at)| date + now.saturating_sub(at))
     }
 }

@@ -122,6 +122,93 @@ fn steps_that_add_up_to_over_a_day_wait_for_a_correction_or_a_confirmation() {
 }
 
 #[test]
+fn steps_add_up_across_restarts_absences_and_lost_disks() {
+    type Fault = fn(&mut Cluster);
+    let faults: [(&str, Fault, Fault); 4] = [
+        ("all restart together", |_| {}, |it| it.blackout(SECOND, 0..7)),
+        ("three miss the step", |it| it.stop(0..3), |it| it.start(0..3)),
+        (
+            "one loses its disk, and misses the second step",
+            |_| {},
+            |it| {
+                it.saved[0] = DateGain::default();
+                it.stop(0..1);
+            },
+        ),
+        (
+            "each in turn loses its disk",
+            |_| {},
+            |it| {
+                for id in 0..7 {
+                    it.saved[id] = DateGain::default();
+                    it.start(id..id + 1);
+                    it.run(2);
+                }
+            },
+        ),
+    ];
+    for ((what, before, between), hours) in faults.iter().flat_map(|it| [(it, 23), (it, 40)]) {
+        let mut cluster = Cluster::new();
+        before(&mut cluster);
+        cluster.errors_ms.fill(20 * HOUR_MS);
+        cluster.run(2);
+        cluster.cut(6);
+        between(&mut cluster);
+        cluster.run(2);
+        cluster.errors_ms.fill(hours * HOUR_MS);
+        cluster.run(2);
+        if cluster.clocks[0].is_none() {
+            cluster.start(0..1);
+        }
+        cluster.run(3);
+        assert!((0..7).all(|id| cluster.status(id).is_known == (hours < 24)), "{what}, {hours}");
+        cluster.confirm(since_epoch(cluster.clock(0).wall));
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0) - hours * HOUR_MS));
+        cluster.run(2);
+        assert!(cluster.clocks.iter().flatten().all(|it| it.steps.report(cluster.now).is_none()));
+    }
+}
+
+#[test]
+fn one_machines_pause_does_not_shorten_the_blackout_that_needs_no_operator() {
+    let mut cluster = Cluster::with_errors(&[0; 3]);
+    cluster.pause(0..1, 7200);
+    cluster.errors_ms.fill(0);
+    cluster.run(5);
+    cluster.cut(1);
+    cluster.blackout(DAY - 3600 * SECOND, 0..3);
+    cluster.run(2);
+    assert!((0..3).all(|id| cluster.status(id).is_known));
+}
+
+/// The clocks are far behind the ledger, and a peer has followed them minutes ahead before they went back.
+#[test]
+fn a_leader_takes_no_date_from_a_peer_for_which_it_would_withhold_its_vote() {
+    for (ahead, is_taken) in [(60 * SECOND, true), (405 * SECOND, false)] {
+        let mut cluster = Cluster::with_errors(&[0; 3]);
+        let header = Header { time: cluster.stamp.date, ..Header::default() };
+        let clock = cluster.clock(0);
+        let leader = cluster.clocks[0].as_mut().unwrap();
+        leader.follow_blocks((&header, header.id()), [].into_iter(), clock);
+        cluster.errors_ms.fill(-YEAR_MS);
+        cluster.run(2);
+        let (clock, date) = (cluster.clock(0), timestamp(cluster.now + ahead));
+        let report = cluster.clocks[1].as_mut().unwrap().report(clock);
+        let leader = cluster.clocks[0].as_mut().unwrap();
+        let report = TimeReport { date_min: Some(date), ..report };
+        leader.hear((ReplicaId(1), report), Some(ROUND_TRIP), None, clock);
+        // The first comes with a heartbeat, and the second with a batch.
+        let dates = [leader.block_time(clock).time, leader.hear_date(ReplicaId(1), date, clock)];
+        assert_eq!(dates.map(|it| it >= date), [is_taken; 2]);
+        let bytes = Block::pack(dates[0].max(dates[1]), &[0; 32], &[]);
+        let block = Block { id: cluster.stamp.block, bytes };
+        assert!(leader.bounds.admits(header.id(), std::slice::from_ref(&block), leader.now(clock)));
+        leader.follow_blocks((&header, block.id), [&block].into_iter(), clock);
+        assert!(leader.may_vote(clock));
+    }
+}
+
+#[test]
 fn blackouts_of_under_a_day_do_not_add_up() {
     let mut cluster = Cluster::new();
     for _ in 0..3 {

@@ -56,6 +56,10 @@ impl WallClocks {
         self.readings = voters.map(|id| *self.readings.get(id)?);
     }
 
+    pub(super) fn voters(&self) -> ReplicaSet {
+        self.readings.ids()
+    }
+
     /// Takes what a replica's clock said at most `delay` ago, and whether it knows the date at first hand.
     pub(super) fn read(
         &mut self,

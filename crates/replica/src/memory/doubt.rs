@@ -14,7 +14,7 @@
 //! An observer and the voters read each other's clocks too, so that they are witnesses when it is promoted.
 //!
 //! A replica that stays in doubt gives up its boot marker, but only while it hears enough peers to recover without
-//! one. Otherwise it waits for another replica, or for the operator's vouch.
+//! one. Otherwise it waits for another replica, or for the operator's vouch, which a generation counter replaces.
 
 use std::time::Duration;
 

@@ -82,6 +82,7 @@ impl Observer {
                 wants_block_above,
                 wants_seal,
                 ready: None,
+                supported_rules: None,
             },
             is_round,
         )

@@ -2,56 +2,53 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, REPLICA_IDS, Ready, ReplicaId, ReplicaMap};
+use kestrel_types::{
+    Incarnation, REPLICA_IDS, Ready, ReplicaId, ReplicaMap, RulesSet, RulesVersion,
+};
 
-use super::SERVING_FOR;
 use crate::message::Endpoint;
 
 /// The most surveys of one observer that wait for their confirmation.
 const SURVEYS_MAX: usize = 128;
 /// An observer is in touch for this long after a survey.
 const IN_TOUCH_FOR: Duration = Duration::from_millis(500);
-/// What is allowed for a survey's journey.
-const DELAY_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Surveyors {
     all: ReplicaMap<Surveyor>,
-    /// A survey that arrives sooner may have been sent without knowing the rules in force.
-    believed_from: Duration,
 }
 
 struct Surveyor {
     incarnation: Incarnation,
     /// Each survey's `sent`, and when it arrived, in the order of arrival.
     waiting: VecDeque<(Duration, Duration)>,
-    /// When its last survey of this epoch arrived, and whether it was ready to vote.
-    heard: Option<(Duration, Option<Ready>)>,
+    /// When its last survey of this epoch arrived, and under which rules it was ready to vote.
+    heard: Option<(Duration, Option<(Ready, RulesSet)>)>,
 }
 
 impl Surveyors {
     /// Notes what a survey has said that was just given to [`confirm`](Self::confirm).
-    pub(crate) fn note(&mut self, from: ReplicaId, ready: Option<Ready>, now: Duration) {
+    pub(crate) fn note(
+        &mut self,
+        from: ReplicaId,
+        ready: Option<(Ready, RulesSet)>,
+        now: Duration,
+    ) {
         if let Some(surveyor) = self.all.get_mut(from) {
-            surveyor.heard = Some((now, ready.filter(|_| now >= self.believed_from)));
+            surveyor.heard = Some((now, ready));
         }
     }
 
-    /// An activation has become final. A survey names no rules, but an observer calls itself ready only while it has
-    /// executed all that was final [`SERVING_FOR`] ago, and it stops at rules that it lacks.
-    pub(crate) fn on_new_rules(&mut self, now: Duration) {
-        self.believed_from = now + SERVING_FOR + DELAY_MAX;
-        self.all.values_mut().flat_map(|it| &mut it.heard).for_each(|(_, ready)| *ready = None);
-    }
-
-    /// The observers that are in touch, and whether each is ready to vote.
+    /// The observers that are in touch, and whether each is ready to vote under these rules.
     pub(crate) fn in_touch(
         &self,
+        rules: RulesVersion,
         now: Duration,
     ) -> impl Iterator<Item = (Endpoint, Option<&Ready>)> {
         self.all.iter().filter_map(move |(replica, Surveyor { incarnation, heard, .. })| {
             let (_, ready) = heard.as_ref().filter(|(at, _)| now < *at + IN_TOUCH_FOR)?;
-            Some((Endpoint { replica, incarnation: *incarnation }, ready.as_ref()))
+            let ready = ready.as_ref().filter(|(_, supported)| supported.contains(rules));
+            Some((Endpoint { replica, incarnation: *incarnation }, ready.map(|(ready, _)| ready)))
         })
     }
 
@@ -86,8 +83,7 @@ mod tests {
 
     /// It cannot tell whether the rules in force were activated just before its start.
     #[test]
-    #[should_panic(expected = "that word may be older than the rules")]
-    fn a_replica_that_has_just_started_believes_no_observer() {
+    fn a_replica_that_has_just_started_believes_only_an_observer_that_can_run_the_rules() {
         let (mut surveyors, now) = (Surveyors::default(), Duration::from_millis(200));
         let from = Endpoint { replica: ReplicaId(7), incarnation: Incarnation(1) };
         let ready = Ready {
@@ -96,9 +92,10 @@ mod tests {
             next_key: [7; 32].into(),
         };
         surveyors.confirm((from, now), None, now);
-        surveyors.note(from.replica, Some(ready), now);
-        let is_believed = surveyors.in_touch(now).any(|(_, ready)| ready.is_some());
-        assert!(!is_believed, "that word may be older than the rules");
+        let supported = RulesSet { newest: RulesVersion::V4, has_trial: false };
+        surveyors.note(from.replica, Some((ready, supported)), now);
+        let is_believed = |rules| surveyors.in_touch(rules, now).any(|(_, ready)| ready.is_some());
+        assert!(is_believed(RulesVersion::V4) && !is_believed(RulesVersion::V5));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Block, Height};
+use kestrel_types::{Block, Height, RulesVersion};
 
 use super::Replica;
 use crate::{
@@ -35,11 +35,20 @@ impl Replica {
         let me = self.shell.peers.me().replica;
         let is_own = |it: &Block| it.id.height <= divergence.ours.height && is_cut_by(it, me);
         if !chain.blocks_after(chain.final_height()).any(is_own) {
-            return self.halt(Halt::Diverged(divergence));
+            return self.halt_as_diverged(divergence);
         }
         let (compared, give_up_at) = (chain.final_height(), now + TIMEOUT);
         self.unexplained = Some(Unexplained { divergence, compared, ask_at: now, give_up_at });
         self.is_halted = true;
+    }
+
+    fn halt_as_diverged(&mut self, divergence: Box<Divergence>) {
+        let has_ended_rules_2 = self.log.chain().final_header().next_rules == RulesVersion::V2
+            && divergence.ours.next_rules != RulesVersion::V2;
+        self.halt(match has_ended_rules_2 {
+            true => Halt::Replay(divergence.theirs.into()),
+            false => Halt::Diverged(divergence),
+        });
     }
 
     /// Takes an event that comes after the replica has stopped.
@@ -67,7 +76,7 @@ impl Replica {
         let is_over =
             |it: &mut Unexplained| it.compared >= it.divergence.ours.height || now >= it.give_up_at;
         if let Some(Unexplained { divergence, .. }) = self.unexplained.take_if(is_over) {
-            self.halt(Halt::Diverged(divergence));
+            self.halt_as_diverged(divergence);
         }
         let Some(it) = &mut self.unexplained else { return Duration::MAX };
         if now >= it.ask_at {

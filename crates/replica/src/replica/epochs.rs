@@ -58,7 +58,8 @@ impl Replica {
     /// The ways to the former voters that are in touch. They may hold history that no present one has yet.
     pub(super) fn released_voters(&self) -> Vec<Route> {
         let (peers, former) = (&self.shell.peers, self.epochs.voters_from(Epoch::FIRST));
-        let in_touch = self.surveyors.in_touch(self.shell.clock.monotonic).map(|(it, _)| it);
+        let rules = self.log.chain().final_header().next_rules;
+        let in_touch = self.surveyors.in_touch(rules, self.shell.clock.monotonic).map(|(it, _)| it);
         let released =
             in_touch.filter(|it| former.contains(it.replica) && !peers.contains(it.replica));
         released.map(|it| peers.route_to(it)).collect()
@@ -396,7 +397,7 @@ pub(super) fn readiness(
     if may_announce(log.chain()) {
         readiness.ready = Default::default();
     }
-    // No observer has shown that it can run those rules.
+    // The observers are judged by the final rules.
     if may_change_rules(log.chain()) {
         let observers = readiness.ready.ids().iter().filter(|id| !cx.peers.voters().contains(*id));
         observers.for_each(|id| _ = readiness.ready.remove(id));
@@ -444,7 +445,8 @@ pub(super) fn ready_replicas(
 ) -> Readiness {
     let roster = epochs.verifier().roster_of(epochs.newest());
     let voters = roster.map(|it| it.voters().map(|id| it.replicas[id].key.clone()));
-    let observers = surveyors.in_touch(now).map(|(it, ready)| (it.replica, ready));
+    let rules = log.chain().final_header().next_rules;
+    let observers = surveyors.in_touch(rules, now).map(|(it, ready)| (it.replica, ready));
     let witnesses = peers.live(now).filter(|(_, it)| log.announcement.is_final_at(it.final_height));
     let others = observers
         .filter(|(id, _)| !peers.voters().contains(*id))

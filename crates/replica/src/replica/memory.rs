@@ -11,6 +11,12 @@ use crate::{
 };
 
 impl Replica {
+    /// Says that any restore of this machine changes its boot id, and is reported as
+    /// [`Event::Restored`](crate::Event::Restored) before any later event. A lasting doubt then needs no vouch.
+    pub fn rely_on_generation_counter(&mut self) {
+        self.has_generation_counter = true;
+    }
+
     /// Checks a message whose ends are both current, and delivers what may now be counted of its sender's.
     pub(super) fn on_current_message(&mut self, envelope: Envelope) {
         let from = envelope.route.from.replica;
@@ -103,9 +109,9 @@ impl Replica {
 
     /// The machine may have been paused, so the date and the batches of this process may be old. It keeps its boot
     /// marker, or its peers would take it for rebooted, and might doubt their own clocks in turn.
-    pub(super) fn on_vouch_in_doubt(&mut self) {
+    pub(super) fn end_doubt(&mut self, why: Restored) {
         self.save_clocks(Some(self.memory.vouched()));
-        self.halt(Halt::Restored(Restored::Vouched));
+        self.halt(Halt::Restored(why));
     }
 
     pub(super) fn remember_survey(&mut self) {
@@ -127,6 +133,9 @@ impl Replica {
             Err(evidence) => return self.halt(Halt::Restored(evidence)),
         }
         if let Some(cause) = self.memory.lasting_doubt().filter(|_| !had_lasted) {
+            if self.has_generation_counter {
+                return self.end_doubt(Restored::SameGeneration);
+            }
             self.shell.context().notice(Notice::InDoubt(cause));
         }
     }

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use kestrel_types::{BlockId, DateStatus, DiskState, ReplicaId, ReplicaRole};
+use kestrel_types::{
+    BlockId, DateStatus, DiskState, ReplicaId, ReplicaRole, RulesSet, RulesVersion,
+};
 
 use super::Replica;
 use crate::{
@@ -21,6 +23,12 @@ use crate::{
 /// Reads wait for surveys as they do for barriers, and a survey's number is the time at which it was sent.
 fn survey_number(sent: Duration) -> u64 {
     sent.as_nanos() as u64
+}
+
+/// What an observer can run whose survey does not say. Release 0.4.0 sends a greeting with it, and 0.3.0 none.
+fn rules_of_earlier_release(greeting: Option<&Greeting>) -> RulesSet {
+    let newest = if greeting.is_some() { RulesVersion::V4 } else { RulesVersion::V3 };
+    RulesSet { newest, has_trial: false }
 }
 
 impl Replica {
@@ -84,8 +92,9 @@ impl Replica {
     }
 
     pub(super) fn on_survey(&mut self, route: Route, survey: Survey, greeting: Option<&Greeting>) {
-        let Survey { sent, raw_ms, wants_block_above, wants_seal, ready } = survey;
+        let Survey { sent, raw_ms, wants_block_above, wants_seal, ready, supported_rules } = survey;
         self.ledger_clock.note_reading(route.from.replica, raw_ms, self.shell.clock);
+        let rules = supported_rules.unwrap_or_else(|| rules_of_earlier_release(greeting));
         let back = self.shell.peers.route_to(route.from);
         let from = route.from.replica;
         if let Some(greeting) = greeting.filter(|_| route.reversed() == back)
@@ -113,7 +122,7 @@ impl Replica {
         let answer = back.carry(Message::Heartbeat(Box::new(heartbeat)));
         self.to_observers.push(Envelope { greeting, ..answer });
         if route.reversed() == back {
-            self.surveyors.note(route.from.replica, ready.map(|it| *it), now);
+            self.surveyors.note(route.from.replica, ready.map(|it| (*it, rules)), now);
         }
         match (wants_block_above, &mut self.mode) {
             (Some(height), Mode::Observing(observer, _)) => observer.want_block_above(height),
@@ -231,7 +240,8 @@ impl Replica {
         peers.set_source(source);
         let (survey, is_for_all) = observer.survey(self.shell.clock);
         for peer in peers.others().filter(|id| is_for_all || source == Some(*id)) {
-            let mut survey = Survey { ready: ready.clone(), ..survey };
+            let supported_rules = Some(peers.supported_rules());
+            let mut survey = Survey { ready: ready.clone(), supported_rules, ..survey };
             if source != Some(peer) {
                 (survey.wants_block_above, survey.wants_seal) = (None, None);
             }

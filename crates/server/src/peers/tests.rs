@@ -290,7 +290,7 @@ async fn a_newer_release_that_still_speaks_this_wire_version_is_let_in() {
     let greeting = Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Bulk };
     let mut newer = greeting.encode();
     newer[12] += 1;
-    assert_eq!(Greeting::read(&mut &newer[..]).await.unwrap(), (greeting, 6));
+    assert_eq!(Greeting::read(&mut &newer[..]).await.unwrap(), (greeting, 7));
 }
 
 #[tokio::test]
@@ -306,7 +306,7 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let mut greeting =
         Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Urgent }.encode();
-    assert_eq!(greeting, b"KESTREL\0\x05\0\0\0\x06\0\0\0\x01\0");
+    assert_eq!(greeting, b"KESTREL\0\x05\0\0\0\x07\0\0\0\x01\0");
     (greeting[8], greeting[12]) = (98, 99);
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
     assert!(matches!(refusal, Broken::NoCommonVersion(theirs) if theirs == (98..=99)));

@@ -27,6 +27,9 @@ pub(super) fn of_protocol(
     vmclock: Option<VmClock>,
     dispatcher: Arc<Dispatcher>,
 ) -> Round {
+    if vmclock.is_some() {
+        replica.rely_on_generation_counter();
+    }
     let mut status_due = Duration::ZERO;
     let mut level_at = Duration::ZERO;
     Box::new(move |letters| {

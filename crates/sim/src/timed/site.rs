@@ -116,6 +116,7 @@ impl Site {
             disk_state: DiskState::Unknown,
             clocks: None,
             witnesses: None,
+            date_gain: Default::default(),
             withdrawn: Vec::new(),
             generations: Generations::default(),
             timeline: Default::default(),

@@ -39,6 +39,9 @@ const TIMELINE_FORMAT: Format = Format { kind: *b"KSTL-TML", version: 2 };
 /// Further copies of the handovers. Without them, nothing on the disk from a later epoch can be verified.
 const EPOCHS: [&str; 2] = ["epochs", "copy-of-epochs"];
 const EPOCHS_FORMAT: Format = Format { kind: *b"KSTL-EPO", version: 1 };
+/// How far steps of the wall clocks have carried the date. Releases before 0.5.0 ignore it.
+const DATE_GAIN: &str = "date-gain";
+const DATE_GAIN_FORMAT: Format = Format { kind: *b"KSTL-GAI", version: 1 };
 /// In how many steps a [`segment`]'s file grows: by default, 64 KiB each.
 const STRIDES_A_SEGMENT: u64 = 256;
 
@@ -299,6 +302,22 @@ impl<D: Disk> Log<D> {
         &self,
     ) -> io::Result<(Option<C>, Option<W>, Option<u64>)> {
         self.boot_marker.saved_clocks()
+    }
+
+    /// Durably keeps the sum of the clocks' steps. The peers know it too, so a full disk goes on without it.
+    pub fn save_date_gain(&self, gain: &impl Serialize) -> io::Result<()> {
+        match self.disk.replace(DATE_GAIN, &DATE_GAIN_FORMAT.encode(gain)) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!(%error, "cannot save the sum of the clocks' steps");
+                Ok(())
+            }
+            saved => saved,
+        }
+    }
+
+    /// What was last [saved](Self::save_date_gain), unless that is damaged.
+    pub fn saved_date_gain<G: DeserializeOwned>(&self) -> io::Result<Option<G>> {
+        DATE_GAIN_FORMAT.read_copy(&self.disk, DATE_GAIN)
     }
 
     /// Copies the segments to files named `cut-log-*`, before the blocks in them are given up.

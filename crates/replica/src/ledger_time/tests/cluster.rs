@@ -21,6 +21,8 @@ pub(super) struct Cluster {
     /// The sum of the blocks' elapsed times.
     elapsed: Duration,
     state: TimeState,
+    /// What each has on its disk.
+    pub(super) saved: Vec<DateGain>,
 }
 
 pub(super) struct Hold {
@@ -46,6 +48,7 @@ impl Cluster {
             stamp: GENESIS,
             elapsed: Duration::ZERO,
             state: TimeState::default(),
+            saved: vec![DateGain::default(); errors_ms.len()],
         };
         cluster.start(0..errors_ms.len());
         cluster.run(1);
@@ -57,7 +60,8 @@ impl Cluster {
     pub(super) fn start(&mut self, ids: Range<usize>) {
         for id in ids {
             let (me, replicas) = (ReplicaId(id as u8), ReplicaSet::first(self.clocks.len()));
-            let mut clock = LedgerClock::new(me, replicas, self.stamp, self.clock(id));
+            let mut clock = LedgerClock::new(me, replicas, self.stamp, self.clock(id))
+                .with_gain(self.saved[id]);
             clock.on_executed(self.state);
             self.clocks[id] = Some(clock);
         }
@@ -107,6 +111,7 @@ impl Cluster {
                     let shared_end = Some(end).filter(|end| *end <= hearer.stamp.block);
                     hearer.hear((from, report), Some(ROUND_TRIP), shared_end, clock);
                 }
+                self.saved[id] = hearer.take_unsaved_gain().unwrap_or(self.saved[id]);
             }
         }
     }

@@ -301,6 +301,7 @@ pub(super) fn disk(disk_state: DiskState) -> Recovered {
         disk_state,
         clocks: None,
         witnesses: None,
+        date_gain: Default::default(),
         withdrawn: Vec::new(),
         hard_state,
         generations,

@@ -79,7 +79,7 @@ impl Cluster {
 
     fn deliver(&mut self, envelope: &Envelope) {
         let ends = [envelope.route.from, envelope.route.to].map(|it| it.replica.index());
-        let version = if ends.iter().any(|id| self.of_wire_5.contains(id)) { 5 } else { 6 };
+        let version = if ends.iter().any(|id| self.of_wire_5.contains(id)) { 5 } else { 7 };
         if envelope.message.wire_version() > version {
             return;
         }
@@ -915,6 +915,26 @@ fn within_a_bare_majority_those_that_one_clock_accuses_wait_for_a_fifth_replica(
         cluster.wall_leads[6] = Duration::ZERO;
         cluster.run(ALL, 10 * SECOND);
         assert!((0..3).all(|id| cluster.evidence(id).is_none() == has_jumped));
+    }
+}
+
+#[test]
+fn within_a_bare_majority_a_generation_counter_ends_the_doubt_that_one_clock_has_raised() {
+    for counted in [3, 2] {
+        let mut cluster = Cluster::serving();
+        (0..counted).for_each(|id| cluster.machines[id].replica.rely_on_generation_counter());
+        cluster.run(&ALL[..4], 3 * SECOND);
+        cluster.pass(&ALL[3..4], 3 * SECOND);
+        cluster.run(&ALL[..4], 2 * SECOND);
+        for id in 0..counted {
+            assert_eq!(cluster.evidence(id), Some(Restored::SameGeneration));
+            let clock = cluster.clock(id);
+            cluster.machines[id].halt = None;
+            cluster.machines[id].restart_with_its_clocks(7, clock);
+        }
+        cluster.run(&ALL[..4], 5 * SECOND);
+        assert_eq!(cluster.serve(&ALL[..1]), counted == 3);
+        assert_eq!(cluster.status(2).is_in_doubt, counted == 2, "another's counter does not help");
     }
 }
 
