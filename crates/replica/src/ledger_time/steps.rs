@@ -49,7 +49,7 @@ impl Steps {
 
     pub(super) fn hear(&mut self, from: ReplicaId, limit: Option<DateLimit>, now: Duration) {
         match limit {
-            Some(limit) => _ = self.peers.insert(from, (limit, now)),
+            Some(limit) => self.peers.insert(from, (limit, now)),
             None => _ = self.peers.remove(from),
         }
     }
