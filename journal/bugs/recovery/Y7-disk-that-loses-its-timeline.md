@@ -1,6 +1,6 @@
 # Y7: After a recovery, a disk that lost its log and its file `timeline` was refused
 
-**Status:** fixed.
+**Status:** partly fixed. A disk is still refused if all three records are deleted before its next snapshot.
 
 ## How it showed
 
@@ -46,10 +46,18 @@ the snapshots and history of a timeline that was given up now starts in that tim
 
 The tests are `a_disk_keeps_its_timeline_from_the_first_block_after_a_recovery`, `a_snapshot_does_not_move_a_sound_log_to_its_timeline`,
 `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.
-[`disk_that_loses_its_timeline_before_a_snapshot_is_refused.py`](../../../check/cases/disk_that_loses_its_timeline_before_a_snapshot_is_refused.py) shows the three losses before that snapshot, and is expected to fail.
+[`disk_that_loses_its_timeline_before_a_snapshot_is_refused.py`](../../../check/cases/disk_that_loses_its_timeline_before_a_snapshot_is_refused.py) shows the three losses before that snapshot.
 
 ## An attempt for the time before that snapshot
 
 A start that would refuse a stale disk was made to read its timeline from its history, and the case then held. But an independent test put a given-up timeline's history into a new directory.
 That replica took the timeline for good, and `recover` then preferred it to the only sound disk. The change was undone, since the old bug loses nothing.
 The tests are `history_of_a_given_up_timeline_is_taken.py` and `recover_prefers_put_back_history_to_the_only_sound_disk.py`.
+
+## Damaged files are evidence
+
+A start now reads the timeline from the history only if a file `timeline` or `copy-of-timeline` is there, and neither is sound. A directory has those files only once it has left the first timeline, so a new one never does.
+The case then holds, and so do the two that undid the first attempt. The unit test is `a_disk_whose_copies_of_its_timeline_are_damaged_reads_it_from_its_history`.
+
+If both files are deleted with the log, the directory holds the very files that those two cases put back. No start can tell the two apart without asking its peers, which would need links before the files are opened.
+[`disk_whose_timeline_is_deleted_before_a_snapshot_is_refused.py`](../../../check/cases/disk_whose_timeline_is_deleted_before_a_snapshot_is_refused.py) is expected to fail.

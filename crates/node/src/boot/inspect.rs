@@ -8,9 +8,9 @@ use kestrel_ledger::Ledger;
 use kestrel_replica::Config;
 use kestrel_store::{
     Disk, FOREIGN_DATA, HistoryOwner, Life, Lineage, Log, LogContents, Nonce, Owner, Salt,
-    ScannedLog, left_out, snapshot,
+    ScannedLog, history::SegmentFiles, left_out, snapshot,
 };
-use kestrel_types::{BlockId, DiskState, Header, Height, Timeline, Transition};
+use kestrel_types::{BlockId, ClusterId, DiskState, Header, Height, Timeline, Transition};
 
 use super::ANY_BLOCK;
 use crate::{Fatal, Options, snapshots::SnapshotStore};
@@ -72,12 +72,19 @@ pub(super) fn inspect<D: Disk>(
     let logged = scanned.contents();
     match check(logged, &logged.timeline) {
         // A log that is cut short shows no damage, and may end before its last timeline.
-        Err(error)
-            if error.kind() == io::ErrorKind::Unsupported
-                && copy.first_term > logged.timeline.first_term
-                && check(logged, &copy).is_ok() =>
-        {
-            scanned.restore_timeline(copy);
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+            let fits = |it: &Timeline| {
+                it.first_term > logged.timeline.first_term && check(logged, it).is_ok()
+            };
+            let found = match disk_state {
+                _ if fits(&copy) => Some(copy),
+                // Without that sign, the history may have been copied in from a timeline that was given up.
+                DiskState::Stale if Log::has_damaged_timeline(disk, owner)? => {
+                    next_timeline(disk, cluster, &copy).filter(fits)
+                }
+                _ => None,
+            };
+            scanned.restore_timeline(found.ok_or(error)?);
         }
         result => result?,
     }
@@ -93,6 +100,22 @@ pub(super) fn inspect<D: Disk>(
         replaces_through,
         first_state,
     })
+}
+
+/// The timeline into which the history passes from `parent`, if it holds the blocks on both sides of that point.
+/// Until that timeline's first snapshot is saved, a disk that loses its log may have no other record of it.
+fn next_timeline(disk: &impl Disk, cluster: ClusterId, parent: &Timeline) -> Option<Timeline> {
+    let is_later = |id: &BlockId| id.term.timeline() > parent.first_term;
+    let segments = SegmentFiles::list(disk).ok()?;
+    let later =
+        segments.iter().filter(|it| it.last_block_of(cluster).as_ref().is_some_and(is_later));
+    let blocks = later.min_by_key(|it| *it.heights.start())?.blocks(disk).ok()?;
+    let ids = blocks.iter().filter(|it| it.header.cluster == cluster).map(|it| it.header.id());
+    let first = ids.clone().filter(is_later).min()?;
+    let mut known = ids.chain(segments.iter().filter_map(|it| it.last_block_of(cluster)));
+    let end = known
+        .find(|id| id.height.next() == first.height && id.term.timeline() == parent.first_term)?;
+    Some(Timeline { first_term: first.term.timeline(), ..parent.inheriting_through(end) })
 }
 
 pub(crate) fn require_own_genesis(genesis: Ledger, options: &Options) -> Result<Ledger, Fatal> {

@@ -537,6 +537,37 @@ fn a_disk_keeps_its_timeline_from_the_first_block_after_a_recovery() {
     }
 }
 
+/// The first block of the timeline is the history's last, or lies in a sealed segment.
+#[test]
+fn a_disk_whose_copies_of_its_timeline_are_damaged_reads_it_from_its_history() {
+    for height in [7, 14] {
+        let mut host = gone_on(5, height);
+        let before = host.boot().status();
+        let lost = ["log-", "timeline", "copy-of-timeline", "snapshot-"].map(|it| host.files(it));
+        lost.concat().iter().for_each(|name| host.disk.remove(name).unwrap());
+        host.disk.sync().unwrap();
+        host.lose_power(0);
+        assert!(
+            matches!(host.try_boot(), Err(Fatal::Unusable(_))),
+            "it looks like files that were put back"
+        );
+        host.disk.replace("timeline", b"damaged").unwrap();
+        for _ in 0..2 {
+            let status = host.boot().status();
+            assert_eq!((status.disk_state, &status.timeline), (Stale, &before.timeline));
+        }
+    }
+}
+
+#[test]
+fn a_history_does_not_move_a_sound_log_to_its_timeline() {
+    let host = Host::settled(0, 3);
+    put_back(&host, &gone_on(5, 7), "history-");
+    assert!(
+        matches!(host.try_boot(), Err(Fatal::Unusable(why)) if why.contains("another timeline"))
+    );
+}
+
 #[test]
 fn a_snapshot_does_not_move_a_sound_log_to_its_timeline() {
     let (host, other) = (Host::settled(0, 3), gone_on(5, 7));

@@ -180,6 +180,12 @@ impl<D: Disk> Log<D> {
         Ok(recovery::copy_of_timeline(disk, owner)?.unwrap_or_default())
     }
 
+    /// Whether a disk shows that it has entered some timeline, but no longer which.
+    pub fn has_damaged_timeline(disk: &D, owner: Owner) -> io::Result<bool> {
+        let has_file = disk.list_loose()?.iter().any(|name| TIMELINES.contains(&name.as_str()));
+        Ok(has_file && recovery::copy_of_timeline(disk, owner)?.is_none())
+    }
+
     /// The handovers that a disk knows, as far as that can be told without reading its log. A later
     /// timeline may have given up the last of them.
     pub fn handovers(disk: &D, owner: Owner) -> io::Result<Vec<Handover>> {
