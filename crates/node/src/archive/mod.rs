@@ -227,6 +227,7 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
                 }
                 ArchiveWork::SnapshotGivenUp => self.has_given_up_snapshot = true,
                 ArchiveWork::IdsForgotten => self.history.note_forgotten_ids(),
+                ArchiveWork::Search(search) => out(Work::Resolve(ResolveWork::Ids(search))),
                 ArchiveWork::SnapshotLent(height) => self.lent = height,
             }
         }
