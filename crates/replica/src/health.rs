@@ -48,6 +48,8 @@ pub(crate) struct Health {
     pub(crate) link: LinkHealth,
     /// For how long most gateways have been late, whoever led, less the time since in which they were not.
     late_for: Duration,
+    /// Whether it still lacks blocks that it missed while it was away. They show nothing about its link.
+    is_returning: bool,
     pub(crate) exits: Exits,
     /// What its own gateway sees of the leader.
     pub(crate) wait: Wait,
@@ -131,7 +133,10 @@ impl Health {
         // A replica that is short of processor time is late to read its links. And while the other gateways are
         // late, every follower's link carries less.
         let is_shared = if leads { self.is_overloaded() } else { !self.late_for.is_zero() };
-        let is_excused = !is_voting || self.lag() > SLOW_LAG || is_shared;
+        let is_away = !is_voting || cx.peers.live(cx.now).next().is_none();
+        let is_behind = self.certified.back().is_none_or(|it| it.1 > log.chain().end().height);
+        self.is_returning = is_away || self.is_returning && is_behind;
+        let is_excused = self.is_returning || self.lag() > SLOW_LAG || is_shared;
         self.link.review(elapsed, lacks_blocks, is_excused, cx);
     }
 
@@ -220,6 +225,9 @@ impl Health {
         ids.retain(|id| *id != cx.id() || !self.is_draining);
         let reach = |id| cx.peers.last_heartbeat(id).map(|it| it.reach.len());
         ids.retain(|id| reach(*id).is_none_or(|peers| peers + 1 >= cx.quorum()));
+        // The round trips of an unfit replica may show only its queue, and no two replicas would agree on those.
+        let unfit = map.voters().iter().copied().filter(|id| self.exits.is_unfit(*id, cx.now));
+        let map = unfit.fold(map.clone(), Map::without);
         ids.sort_by_cached_key(|id| (strikes(*id), map.worst_floor(*id).as_millis(), *id));
         ids
     }

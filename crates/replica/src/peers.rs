@@ -418,6 +418,11 @@ impl Peers {
         }
     }
 
+    /// Whether a stall of this replica's own has ended within the last heartbeat's interval.
+    pub(crate) fn has_just_resumed(&self, now: Duration) -> bool {
+        !self.resumed_at.is_zero() && now < self.resumed_at + self.heartbeat_interval
+    }
+
     /// Whether its process keeps being stopped, each time too briefly to be suspected.
     pub(crate) fn keeps_stalling(&self, id: ReplicaId) -> bool {
         self.peers[id].stalls >= STALLS_MIN

@@ -115,7 +115,9 @@ pub(crate) struct Report {
     /// its votes cannot be counted on.
     pub(crate) vote_time: Option<Duration>,
     pub(crate) is_serving: bool,
-    /// Whether it serves, and most of a flood came through it.
+    /// Whether it serves, and the queue of a flood holds batches that came through it.
+    pub(crate) is_flooded: bool,
+    /// Whether most of that queue did.
     pub(crate) is_source: bool,
 }
 

@@ -8,6 +8,7 @@
 //! | The *spare*: the best of those behind, once only a bare majority is abreast | most of the majority's pace | a failure would stall the ledger until it had caught up |
 //! | Any | the majority's whole capacity | it would keep its gap for ever, although it can keep up afterwards |
 //! | The *source* of a flood | | serving the flood may be what makes it slow, and would slow the next gateway too |
+//! | One of several that a flood comes through | most of the majority's pace | its other members would wait for its executor, and be no better off elsewhere |
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ const BEHIND: Duration = Duration::from_millis(200);
 const BEHIND_AGAIN: Duration = Duration::from_millis(50);
 /// The source's other members are not to notice the flood, so it is behind once blocks wait this long.
 const SOURCE_BEHIND: Duration = Duration::from_millis(16);
+/// Likewise where a flood comes through several gateways. Only a lasting lag then shows that one is slower.
+const FLOODED_BEHIND: Duration = Duration::from_millis(50);
 /// The part of the majority's mean rate that is most of it.
 const KEEPS_UP: f64 = 0.8;
 /// The part of the majority's capacity that counts as the whole, since measurements differ.
@@ -51,10 +54,16 @@ pub(super) fn awaited(
     let limit = |report @ Report { replica, capacity, is_source, .. }: &Report| {
         let is_spare = spare.is_some_and(|it| it.replica == *replica);
         let is_as_fast = capacity.mean_rate >= scale(majority.rate, AS_FAST);
-        let allowed = if *is_source { SOURCE_BEHIND } else { allowed(report) };
+        let is_flooded = report.is_flooded && keeps_up(capacity, majority);
+        let allowed = match (*is_source, is_flooded) {
+            (true, _) => SOURCE_BEHIND,
+            (false, true) => FLOODED_BEHIND,
+            (false, false) => allowed(report),
+        };
         let excess = capacity.queue_delay.checked_sub(allowed)?;
         let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
-        (is_spare || is_as_fast || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
+        (is_spare || is_as_fast || is_flooded || *is_source)
+            .then(|| (*replica, scale(capacity.mean_rate, part)))
     };
     reports.iter().filter_map(limit).min_by_key(|(_, rate)| *rate)
 }

@@ -98,8 +98,7 @@ impl Fitness {
         // A full queue that moves refuses probes too.
         let is_overloaded = (is_full && !is_bottleneck && self.ordered.get(cx.now) > 0)
             || (cx.now < cx.uplink.large_until() && !is_bottleneck)
-            || (cx.now - self.received_at < LINK_QUEUE_MAX
-                && are_all_links_full(&followers, chain, cx));
+            || (cx.now - self.received_at < LINK_QUEUE_MAX && are_all_links_full(chain, cx));
         if followers.is_empty() || is_overloaded || prompt_voters(health, cx).len() < cx.quorum() {
             return false;
         }
@@ -151,12 +150,20 @@ fn has_narrow_link(cx: &Context<'_>) -> bool {
     2 * wider.count() >= links().count().max(1)
 }
 
-/// Whether blocks still become final, and half of the followers' links have filled without beating the leader's.
-fn are_all_links_full(followers: &[&Heartbeat], chain: &Chain, cx: &Context<'_>) -> bool {
+/// Whether a follower's link has lately been full at far less than the leader's delivers.
+pub(super) fn is_too_narrow_to_lead(follower: ReplicaId, cx: &Context<'_>) -> bool {
+    let (delivered, _) = cx.uplink.delivery(cx.now);
+    let full_at = cx.peers.last_heartbeat(follower).and_then(|it| it.link.full_at);
+    full_at.is_some_and(|rate| rate < delivered / LINK_ADVANTAGE)
+}
+
+/// Whether blocks still become final, and half of the peers' links have filled without beating the leader's.
+/// Those that catch up count, since a thin leader leaves its fast followers behind too.
+fn are_all_links_full(chain: &Chain, cx: &Context<'_>) -> bool {
     let own = cx.uplink.full_at(cx.now).unwrap_or(u64::MAX);
-    let alike =
-        followers.iter().filter_map(|it| it.link.full_at).filter(|it| it / LINK_ADVANTAGE < own);
-    2 * alike.count() >= followers.len()
+    let links = || cx.peers.live(cx.now).map(|(_, it)| it.link);
+    let alike = links().filter_map(|it| it.full_at).filter(|it| it / LINK_ADVANTAGE < own);
+    2 * alike.count() >= links().count()
         && chain.waiting_since().is_none_or(|since| cx.now - since < LINK_QUEUE_MAX)
 }
 

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{Claim, Height, ReplicaId};
 
-use super::fitness::Fitness;
+use super::fitness::{Fitness, is_too_narrow_to_lead};
 use crate::{
     context::Context,
     health::{Health, are_most_late},
@@ -191,7 +191,9 @@ fn better_leader(map: &Map, health: &Health, cx: &Context<'_>) -> Option<Replica
     }
     let gains = map.worst_floor(best).saturating_add(gain_min) < map.worst_floor(me);
     // Under overload a move would gain a few milliseconds, and have every gateway send its backlog again.
-    let may_move = health.exits.strikes(best, cx.now) == 0 && !are_most_late(cx);
+    let may_move = health.exits.strikes(best, cx.now) == 0
+        && !are_most_late(cx)
+        && !is_too_narrow_to_lead(best, cx);
     (cx.tuning.place_leader && map.is_complete() && gains && may_move).then_some(best)
 }
 

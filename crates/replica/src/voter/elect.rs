@@ -140,9 +140,9 @@ impl Election {
     /// From when this replica gives its pre-vote.
     pub(super) fn gives_up_at(&self, log: &Log, health: &Health, cx: &Context<'_>) -> Duration {
         match self.awaited {
-            Awaited::Leader { id, term, due }
-                if term == log.term() && !has_resigned(id, term, cx) =>
-            {
+            // Even a leader that has stepped down is waited for, since its last blocks may be on their way. Pre-votes
+            // that those outdate would each make the others' logs seem worse, and all would stand at once.
+            Awaited::Leader { id, term, due } if term == log.term() => {
                 cx.peers.suspected_from(id, due + health.slack())
             }
             Awaited::Outcome { term, election_vote, since, timeout }
@@ -254,10 +254,4 @@ fn is_gone(id: ReplicaId, cx: &Context<'_>) -> bool {
     let standing = cx.peers.live(cx.now).find(|(it, _)| *it == id).map(|(_, it)| it.standing);
     let votes = matches!(standing, Some(Standing::Active | Standing::Draining));
     id != cx.id() && (!votes || cx.peers.is_suspected(id, cx.now))
-}
-
-/// Whether the leader of `term` has said that it has stepped down, and has named no successor.
-fn has_resigned(id: ReplicaId, term: Term, cx: &Context<'_>) -> bool {
-    let heartbeat = cx.peers.last_heartbeat(id).filter(|it| it.term == term);
-    heartbeat.and_then(|it| it.exit).is_some_and(|exit| exit.term == term)
 }

@@ -366,7 +366,7 @@ fn members_leave_within_600_ms_a_gateway_whose_protocol_thread_is_stuck() {
 fn members_stay_where_they_are_while_every_replica_is_starved() {
     let mut cluster = warm(large(), 15_000);
     cluster.run(7000 * MS, |it| starve(it, 0..7));
-    // The leader's own members take the first stalls for silence. Were slowness a reason, all would move.
+    // Were slowness a reason, all would move.
     assert!(cluster.failovers() <= MEMBERS / 5, "{}", cluster.failovers());
 }
 

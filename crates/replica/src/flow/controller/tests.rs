@@ -22,6 +22,7 @@ fn reports() -> Vec<Report> {
         capacity: steady(RATE),
         vote_time: Some(20 * MS * id.into()),
         is_serving: true,
+        is_flooded: false,
         is_source: false,
     };
     (0..7).map(report).collect()
@@ -190,6 +191,15 @@ fn a_straggler_that_does_not_serve_is_waited_for_until_it_can() {
 #[test]
 fn the_source_of_a_flood_is_waited_for_soon_however_slow_it_is() {
     assert_eq!(beside_stragglers(&[500_000], 36, |it| it.is_source = true), 450_000);
+}
+
+#[test]
+fn one_of_a_floods_several_gateways_is_waited_for_before_its_members_are_late_unless_it_is_slow() {
+    for (rate, delay_ms, admitted) in
+        [(850_000, 49, RATE), (850_000, 70, 765_000), (500_000, 70, RATE)]
+    {
+        assert_eq!(beside_stragglers(&[rate], delay_ms, |it| it.is_flooded = true), admitted);
+    }
 }
 
 /// The rate after one more trip, whose only block took `latency` to become final.
