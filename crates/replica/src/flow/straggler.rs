@@ -62,8 +62,8 @@ pub(super) fn awaited(
         };
         let excess = capacity.queue_delay.checked_sub(allowed)?;
         let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
-        (is_spare || is_as_fast || is_flooded || *is_source)
-            .then(|| (*replica, scale(capacity.mean_rate, part)))
+        let is_awaited = is_spare || is_as_fast || is_flooded || *is_source;
+        is_awaited.then(|| (*replica, scale(capacity.mean_rate, part)))
     };
     reports.iter().filter_map(limit).min_by_key(|(_, rate)| *rate)
 }
