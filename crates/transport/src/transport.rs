@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, TokenBucket, codec};
 
 use crate::{
-    losses::{Losses, common_outage_ms},
+    losses::{Losses, Onset, common_outage_ms},
     packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
     parity::parity_for,
     path::{Estimate, GROUP_TIME_MAX, Path},
@@ -65,6 +65,7 @@ struct Peer {
     senders: [Option<Sender>; 2],
     receivers: [Option<Receiver>; 2],
     path: Option<Path>,
+    onset: Onset,
 }
 
 impl Transport {
@@ -182,7 +183,10 @@ impl Transport {
         if let (Some(sender), Some(ack)) = (&mut senders[Class::Ordered as usize], ack) {
             sender.on_ack(&ack);
         }
-        for fragment in path.unpack(shards).into_iter().chain(relayed) {
+        let fragments = path.unpack(shards);
+        let is_lossy = self.outage_ms_with(now, peer).is_some();
+        self.peers[peer].onset.review(now, is_lossy);
+        for fragment in fragments.into_iter().chain(relayed) {
             if fragment.to != self.id {
                 self.relay(now, peer, fragment);
             } else if let Some(origin) = self.peers.get_mut(fragment.from)
@@ -205,8 +209,8 @@ impl Transport {
             if self.path(to).and_then(Path::due).is_some_and(|due| due <= now) {
                 self.encode(now, to);
                 let report = report.get_or_insert_with(|| self.report(now));
-                let seen = self.ids().map(|peer| self.losses.outage_ms(peer));
-                report.outage_ms = self.losses.outage_ms(to).max(common_outage_ms(seen));
+                let common = self.common_outage_ms(now, |peer| self.losses.outage_ms(peer));
+                report.outage_ms = self.losses.outage_ms(to).max(common);
                 let receiver = self.peers[to].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
                 let packets = self.path_mut(to).pack(now, report, ack);
@@ -235,8 +239,12 @@ impl Transport {
 
     /// How long the outages on the way to `peer` are taken to be, if packets are lost there at all.
     fn outage(&self, now: Duration, peer: ReplicaId) -> Option<Duration> {
-        let common = common_outage_ms(self.ids().map(|other| self.outage_ms_with(now, other)));
+        let common = self.common_outage_ms(now, |other| self.outage_ms_with(now, other));
         self.outage_ms_with(now, peer).max(common).map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    fn common_outage_ms(&self, now: Duration, of: impl Fn(ReplicaId) -> Option<u8>) -> Option<u8> {
+        common_outage_ms(self.peers.iter().map(|(id, it)| (of(id), it.onset.is_on_trial(now))))
     }
 
     /// The longest that either end has lately seen. One that sees no loss may only have been lucky, or be the

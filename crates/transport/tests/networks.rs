@@ -207,6 +207,24 @@ fn one_replica_that_loses_packets_puts_no_parity_on_the_path_between_the_others(
     }
 }
 
+/// The loss may be at the sender's own link, or at the receiver's, and the other's path may be slow to show it.
+#[test]
+fn the_first_loss_on_one_path_of_a_replica_puts_its_busy_one_on_trial() {
+    for cut in [(0, 2), (2, 1)] {
+        let mut network = Network::new(0, 0.0, GIGABIT);
+        network.run(100, |_| {});
+        network.cut = Some(cut);
+        network.run(10, |_| {});
+        network.cut = None;
+        // The next heartbeat shows the gap, and the one after that reports it.
+        network.run(60, |_| {});
+        network.run(100, |network| network.send(0, 1, Class::Ordered, 2000));
+        assert_eq!(network.stream_bytes, 0, "{cut:?}");
+        let (stream, _) = network.cost_of(2000);
+        assert!(stream >= 1.0, "the trial has not ended: {cut:?}");
+    }
+}
+
 #[test]
 fn parity_shrinks_on_a_full_uplink_and_datagrams_give_way_to_a_full_path() {
     let (stream, datagrams) = Network::new(0, 0.01, 3_000_000).cost_of(2000);
