@@ -66,6 +66,22 @@ The last four are single runs on a busy machine, in which every answer was right
 - Serving a queue in order up to 100 ms, and not 30, gave 203 to 277 ms against 194 to 228.
 - A floor under the window, at what a late block shows to get through, gave 83% against 82%.
 
+## A spare under a load that only four can carry
+
+[A trial](../../experiments/spare-at-any-price.patch) waited for the best replica behind a bare majority however slow it was, and held back the load that was being carried. In the scenario, three executors fall to 53,000 a second under a load of 90,000, and a fourth replica is killed 4 s later.
+
+| On the default seed | As it is | The trial |
+|---|--:|--:|
+| Carried in those 4 s, of the ideal | 56% | 36% |
+| The longest wait before the failure | 182 ms | 1,723 ms, and growing |
+| The stall after it, where 478 ms are allowed | 1,964 ms | 877 ms |
+
+**No pace can do better for the members.** A block is final only once four replicas have executed it, so after the failure a slow one must execute all that was offered. Whatever it lacks waits either in its own log, or at the members.
+In its log that backlog costs time only if a fourth replica fails. At the members it costs as much at once, which the [guarantees](../../docs/guarantees.md) rule out. So we left the rule, and the expected failure, as they are.
+Only a slow replica that skipped ahead by snapshots could shorten the stall, and then to no less than the time that one takes to fetch and load.
+
+A simulated pause of all seven for 8 s at 120,000 a second, with 200 bytes of details, stolen time and links of 1 and 2 Gbit/s, left no follower behind in its drain. So [that failure on real machines](../bugs/consensus/late-copy-leaves-a-follower-behind.md) is still not traced.
+
 ## What stands in the way
 
 - **The leader's executor.** It bound for 80 to 90% of the time in the runs of question 2, at 350,000 a second, while three followers executed a block in under half its time. A leader cannot be left behind. Moving its members away was not tried.

@@ -27,7 +27,7 @@ A change of gateway then costs about 200 ms, and an election 200 to 400. So a fo
 | In the drain, and beside a catch-up, sound gateways took their links for a tenth of what they were, and [held their members back](../bugs/consensus/short-queue-throttles-a-gateway.md) for 5 s and more. | A short queue shows no new low |
 | The thin link's losses put parity on all 42 paths, for minutes. | Losses count for one peer until two have them |
 | The handovers under overload were all for being slow, and [none for being unfit](../bugs/consensus/overload-moves-the-lead.md). | Under overload only fitness moves the lead |
-| A leader that had stepped down was waited for until its next heartbeat was overdue. | Its word ends the wait |
+| A leader that had stepped down was waited for until its next heartbeat was overdue. | Its word ends the wait. This [split the vote](../bugs/consensus/scenarios-of-links-that-fail.md), and was removed |
 | A catch-up pulled from the one voter of a bare majority that had no CPU time to spare. | Peers that lag are not asked |
 | After a blackout, one late copy [overflowed a follower's waiting appends](../bugs/consensus/late-copy-leaves-a-follower-behind.md). | It asks once a quarter of that room is used |
 

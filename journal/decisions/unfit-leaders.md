@@ -70,6 +70,8 @@ On real processes at 60,000 a second, one run each on a busy machine: a leader w
 
 - If all links are overloaded and `tuning.link_mbit` is not set, the lead may move once, because only a trial shows that another link is no better.
   That holds for this judgement alone. Where heartbeats queue behind blocks on such links, leaders are also lost to timeouts: 14 terms began in a minute in the simulated network of packets, at 10 Mbit/s and five times the load that one link carries.
+  Later, 2 to 7 began on seeds 0 to 7. All came within seconds of the first change in the run that we traced, when every gateway sends its backlog again and so fills its own link. Giving every replica the window of a congested link as soon as it heard of the unfit leader changed none of those counts.
+  Six such windows still queue for 300 ms at 10 Mbit/s, and a peer counts as gone after about 200.
 - A leader that carries the load stays, even if its link is full now and then.
 - A leader is not judged while a majority's workers lag by over 60 ms.
 - A replica that restarts forgets that another was lost, unless that one stepped down and says so. That can cost one early trial.

@@ -45,8 +45,6 @@ static HEAP: Cap<System> = Cap::new(System, usize::MAX);
 
 /// What a connection may hold beyond its leases: the buffers of TLS and `h2` at both ends, and what malloc rounds up.
 const UNLEASED_BYTES_MAX: usize = 512 << 10;
-/// An open stream takes about this much more than it is charged, which is a known issue.
-const UNLEASED_STREAM_BYTES: usize = 8 << 10;
 /// The replica's other threads allocate too, so an excess counts only if it is still there after each of these pauses.
 const PAUSES_MS: [u64; 4] = [0, 50, 500, 3000];
 const HANG: Duration = Duration::from_secs(60);
@@ -270,7 +268,6 @@ async fn play(mut bytes: &[u8], pause: Duration) -> Seen {
     caller.wait(pause).await;
     caller.ballast = None;
     let (open_bytes, leased_bytes) = (HEAP.allocated(), embedded.budgets.leased_bytes());
-    let leased_bytes = leased_bytes + caller.streams as usize * UNLEASED_STREAM_BYTES;
     _ = caller.writer.shutdown().await;
     let data_bytes = caller.reader.join_all().await[0];
     drop(caller.writer);
@@ -362,6 +359,12 @@ pub(crate) fn conversations() -> Vec<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn open_streams_take_no_more_than_they_are_charged() {
+        let submit = [step(Step::Open, 0, &[]), step(Step::Message, 0, &[])].concat();
+        converse(&[submit.repeat(120), step(Step::Wait, 15, &[])].concat());
+    }
 
     /// Mutations of a seed that is turned away at the door would test only the door.
     #[test]

@@ -4,8 +4,8 @@
 //! it. But one machine with a bad link must not put parity on the paths between all the others. So losses on the
 //! paths of one peer count for that peer alone, and those of two for all.
 //!
-//! Heartbeats take a while to show a second, and what TCP is given meanwhile holds up all that follows. So losses that
-//! are new count for all paths, for a short *trial*. The busy ones then carry enough datagrams to speak for themselves.
+//! Heartbeats take a while to show a second, and what TCP is given meanwhile holds up all that follows. So the first
+//! loss after a calm counts for all paths, for a short *trial*. The busy ones then carry enough datagrams to speak for themselves.
 
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ const OUTAGE_MS_MAX: u8 = 50;
 
 /// A trial lasts for a round trip and a few heartbeats. TCP would shrink its window if it were idle for longer.
 const TRIAL_TIME: Duration = Duration::from_millis(250);
+/// A calm lasts this long at least.
+const CALM_TIME_MIN: Duration = Duration::from_secs(5);
 
 /// The datagrams that are missing before one that has arrived.
 #[derive(Clone, Copy, Default)]
@@ -71,25 +73,32 @@ impl Losses {
     }
 }
 
-/// When the present losses on the paths to and from one peer became known.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Onset(Option<Duration>);
-
-impl Onset {
-    pub(crate) fn review(&mut self, now: Duration, is_lossy: bool) {
-        self.0 = is_lossy.then(|| self.0.unwrap_or(now));
-    }
-
-    pub(crate) fn is_on_trial(self, now: Duration) -> bool {
-        self.0.is_some_and(|at| now < at + TRIAL_TIME)
-    }
+/// Says when the losses of one peer count for all.
+#[derive(Default)]
+pub(crate) struct Trial {
+    calm_since: Option<Duration>,
+    until: Duration,
 }
 
-/// What the paths of all peers show of the outages between this replica and any other: the second longest, or that
-/// of a peer whose losses are on trial.
-pub(crate) fn common_outage_ms(by_peer: impl Iterator<Item = (Option<u8>, bool)>) -> Option<u8> {
-    let (_, second) = by_peer.fold((None, None), |(first, second), (it, is_on_trial)| {
-        (first.max(it), second.max(if is_on_trial { it } else { first.min(it) }))
-    });
-    second
+impl Trial {
+    /// `is_lossy` says whether any path is known to lose packets.
+    pub(crate) fn review(&mut self, now: Duration, is_lossy: bool) {
+        if !is_lossy {
+            self.calm_since.get_or_insert(now);
+        } else if self.calm_since.take().is_some_and(|since| since + CALM_TIME_MIN <= now) {
+            self.until = now + TRIAL_TIME;
+        }
+    }
+
+    /// What the paths of all peers show of the outages between this replica and any other: the second longest, or
+    /// in a trial the longest.
+    pub(crate) fn common_outage_ms(
+        &self,
+        now: Duration,
+        by_peer: impl Iterator<Item = Option<u8>>,
+    ) -> Option<u8> {
+        let (first, second) = by_peer
+            .fold((None, None), |(first, second), it| (first.max(it), second.max(first.min(it))));
+        if now < self.until { first } else { second }
+    }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, TokenBucket, codec};
 
 use crate::{
-    losses::{Losses, Onset, common_outage_ms},
+    losses::{Losses, Trial},
     packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
     parity::parity_for,
     path::{Estimate, GROUP_TIME_MAX, Path},
@@ -56,6 +56,7 @@ pub struct Transport {
     /// It is in debt while the site sends too much for datagrams.
     system_calls: TokenBucket,
     losses: Losses,
+    trial: Trial,
     outputs: Vec<Output>,
 }
 
@@ -65,7 +66,6 @@ struct Peer {
     senders: [Option<Sender>; 2],
     receivers: [Option<Receiver>; 2],
     path: Option<Path>,
-    onset: Onset,
 }
 
 impl Transport {
@@ -75,7 +75,8 @@ impl Transport {
         let uplink = TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
         let peers = replicas.map(|_| Peer::default());
         let system_calls = TokenBucket::new(DATAGRAM_BYTES_PER_SECOND_MAX, DATAGRAM_BURST_BYTES);
-        Self { id, peers, uplink, system_calls, losses: Losses::default(), outputs: Vec::new() }
+        let (losses, trial, outputs) = Default::default();
+        Self { id, peers, uplink, system_calls, losses, trial, outputs }
     }
 
     /// Makes room for a peer, unless it has some.
@@ -184,8 +185,7 @@ impl Transport {
             sender.on_ack(&ack);
         }
         let fragments = path.unpack(shards);
-        let is_lossy = self.outage_ms_with(now, peer).is_some();
-        self.peers[peer].onset.review(now, is_lossy);
+        self.trial.review(now, self.is_redundant(now));
         for fragment in fragments.into_iter().chain(relayed) {
             if fragment.to != self.id {
                 self.relay(now, peer, fragment);
@@ -209,7 +209,8 @@ impl Transport {
             if self.path(to).and_then(Path::due).is_some_and(|due| due <= now) {
                 self.encode(now, to);
                 let report = report.get_or_insert_with(|| self.report(now));
-                let common = self.common_outage_ms(now, |peer| self.losses.outage_ms(peer));
+                let seen = self.ids().map(|peer| self.losses.outage_ms(peer));
+                let common = self.trial.common_outage_ms(now, seen);
                 report.outage_ms = self.losses.outage_ms(to).max(common);
                 let receiver = self.peers[to].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
@@ -239,12 +240,9 @@ impl Transport {
 
     /// How long the outages on the way to `peer` are taken to be, if packets are lost there at all.
     fn outage(&self, now: Duration, peer: ReplicaId) -> Option<Duration> {
-        let common = self.common_outage_ms(now, |other| self.outage_ms_with(now, other));
+        let known = self.ids().map(|other| self.outage_ms_with(now, other));
+        let common = self.trial.common_outage_ms(now, known);
         self.outage_ms_with(now, peer).max(common).map(|ms| Duration::from_millis(ms.into()))
-    }
-
-    fn common_outage_ms(&self, now: Duration, of: impl Fn(ReplicaId) -> Option<u8>) -> Option<u8> {
-        common_outage_ms(self.peers.iter().map(|(id, it)| (of(id), it.onset.is_on_trial(now))))
     }
 
     /// The longest that either end has lately seen. One that sees no loss may only have been lucky, or be the

@@ -212,7 +212,7 @@ fn one_replica_that_loses_packets_puts_no_parity_on_the_path_between_the_others(
 fn the_first_loss_on_one_path_of_a_replica_puts_its_busy_one_on_trial() {
     for cut in [(0, 2), (2, 1)] {
         let mut network = Network::new(0, 0.0, GIGABIT);
-        network.run(100, |_| {});
+        network.run(6000, |_| {});
         network.cut = Some(cut);
         network.run(10, |_| {});
         network.cut = None;

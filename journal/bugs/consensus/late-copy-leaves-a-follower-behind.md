@@ -15,6 +15,9 @@ The appends that it then drops must come again from the leader, which keeps only
 
 It asks as soon as 8 MiB have queued behind the append. In [a repeat of the blackout](../../measurements/one-machine-fails-on-seven.md) two followers still fell behind. One had given up no append. The other, whose host withheld 2.4 cores, had given up 93 MB, and we did not trace why.
 
+A leader drops a request for over 16 KiB of pieces while that link has no room, which is likely in a drain. [Keeping such requests](scenarios-of-links-that-fail.md#what-failed) delayed the other members, and was dropped.
+[A simulated drain](../../decisions/majority-pace.md#a-spare-under-a-load-that-only-four-can-carry) did not show the failure, so it has no expected failure.
+
 ## Test
 
 `a_follower_asks_for_a_copy_while_it_has_room_for_the_appends_of_a_round_trip`.

@@ -1,6 +1,6 @@
-# An open stream takes about 7 KiB more than it is charged
+# An open stream took about 7 KiB more than it was charged
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,13 +8,13 @@ The fuzz target `port` opened 73 to 98 `Submit` streams on one connection, and f
 
 ## Cause
 
-Every call is charged 16 KiB and its headers. An idle `Submit` stream takes more. Which part takes it was not traced.
+Every call is charged 16 KiB and its headers. The future of a stream's task alone took 20,080 bytes, because each `async fn` that wrapped the stream's work kept room for it once as an argument and once more as a local.
 
 ## Fix
 
-None yet. A member has at most 128 streams, so it gains under 1 MiB on a budget of 128.
-Charging it would be one line, but 10,000 members with two streams each would then come near the common bound of 512 MiB, or pass it, and lose connections. The stream must shrink, or that bound must grow with the crowd.
+The work is boxed before it is wrapped, which costs one allocation for each stream. 120 open streams held 954 KB that no lease covered, and now hold none.
+Charging more would have brought 10,000 members with two streams each near the common bound of 512 MiB.
 
 ## Test
 
-The target allows 8 KiB for each stream, as `UNLEASED_STREAM_BYTES`, and fails beyond that.
+`open_streams_take_no_more_than_they_are_charged`. The fuzz target no longer allows anything for each stream.

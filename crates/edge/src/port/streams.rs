@@ -38,7 +38,9 @@ pub(super) async fn run(
     let tap = outlet.as_ref().filter(|_| is_tapped).map(Outlet::tap);
     let (body, pump) = inbound::split(body, tap, call.connection.meter.lease(0));
     let (call, pump) = (Arc::new(call), Arc::new(pump));
-    pumping(&call, &pump, answer(&call, head, (body, &pump), responder, outlet, &line)).await;
+    // Boxed, because each future that wraps it would otherwise keep room for another copy.
+    let work = Box::pin(answer(&call, head, (body, &pump), responder, outlet, &line));
+    pumping(&call, &pump, work).await;
 }
 
 /// `None` if the stream was cut short. `h2` then resets it.
