@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** Each way in keeps its released id, and first claims the ids that the other ways would derive. Release 0.4.0 claims nothing, so from rules 5 on the ledger finds its texts in the details.
+**Summary:** Each way in keeps its released id, and first claims the ids that the other ways would derive. For a sender that claims nothing the gateway searches the history, and from rules 5 on the ledger uses up a second id.
 
 ## The problem
 
@@ -23,7 +23,7 @@ The connector, CSV, the commands and the libraries [derive different ids](../../
 | **Claim the id that a return would have if that hash were its UUID** | Chosen. It is made with the payment's id, so it bars nothing else, and a command or a library that has only the hash claims it anyway |
 
 A claim names its subject. So a UUID that is also the payment's own, or another payment's return's, bars nothing. A row that is recorded itself keeps its outcome, whatever has become of its aliases.
-Files, the commands and the libraries' short calls look at their own id before they claim, so that a connector which died after its claim can still pay. Two ways that truly race can bar each other, and then neither pays.
+Files, the commands and the libraries' short calls look at their own id before they claim, so that a connector which died after its claim can still pay. Two ways that truly race could bar each other, which [rules 5 mostly prevent](#one-rule-for-the-ledger).
 
 One wrong guess was that a library needs the text as a new argument. Python's `payment_id_of` returns a string that remembers it, so programs gain without a change. [Its first form had gaps](../bugs/clients/python-aliases.md).
 
@@ -58,16 +58,48 @@ A library's short call now reads its own id and claims, where it read each alias
 | Put the second id in the history's index too | Not built. It would carry that past the table's 16 to 33 million ids, and back to payments from before rules 5, but every replica would have to index its history again |
 
 Release 0.4.0 marks its requests by a client number. This release makes its own claims, which the rule would take for payments, so it has another number.
-Once this release's connector has claimed, and until it has paid, that of 0.4.0 now gets a conflict. A hub that gives each instruction to both at once met that 3 times in 382, and was paid once. The table cannot tell a claim from a payment, so it stays open (`old_connector_calls_what_a_new_one_pays_a_conflict.py`).
 The gateway at first called every such duplicate a conflict, and so also an id that was merely past retention. It now does so only while it retains every id. The second id is in no block, so a lookup of it finds nothing, and a gateway that lacks old history calls it too old.
 
-### Where no fix is possible
+That left out all that was paid before rules 5, which is what an upgrade begins with, and every return with no claims. It also had 0.4.0's connector take a claim for a payment: a hub that gave each instruction to both connectors met that 3 times in 382. So it was replaced by the two mechanisms below.
 
-This shows that two histories cannot be told apart. Refusing both would stop the double payment, at the price of every sound payment under a hash beside an earlier release, so leaving it open is a trade-off. It does not cover texts that are in the history, and an invoice number can often be guessed.
+## One rule for the ledger
 
-Release 0.3.0 sends no details, and neither does 0.4.0 with `--without-details` or before rules 4. Take two histories with equal accounts, amounts, references and times. In both, that release pays the `TxId` `s`. In the first, gRPC then pays `H(s)`, and in the second `H(t)` for another text `t`, as the next instalment.
-The first must be refused and the second paid. All that the ledger or the second sender has of `s` is hashes of strings that hold it, and all that they have of the second text is its hash. To tell the histories apart is to find whether one unknown text lies behind both, and with BLAKE3 that means guessing the text. A random text of 35 characters cannot be guessed.
-The order makes no difference. Refusing every equal payment under a hash would refuse the instalment, and would miss a copy whose reference differs. `bare_hash_repeats_what_an_earlier_release_paid.py` shows both orders.
+A request may have one *second id*, which the ledger uses up with the first. It is the one alias that every way can derive: the text's hash for a payment, and for a return the id that a message would make from its UUID or hash.
+A claim's second id is the XOR of the id that it takes and the one that it names. That row says for whom an id was taken, so a claim is no obstacle to its own instruction. It is the same for two ways that claim each other, so only the first of those is recorded, and that way pays.
+
+| Option for telling a claim from a payment | Result |
+|---|---|
+| The gateway finds the claim, and says so in the annex | Not built. It needs a new field, and another ordering in a race |
+| Answer *over bound* until the claimant has paid | Not built. It never ends if the claimant has died |
+| **A second row for each claim** | Chosen. A payment under a text takes three rows of the table where it took two |
+| Drop a batch's later claims once one is lost | Not built. It would also end the mutual bar of a `TxId` beside a `UETR`, but a return under its payment's own UUID loses a claim and must go on |
+
+The first draft barred a library and a connector that had the text of one return. The library claimed the connector's id, and then met the connector's claim as its second id. It now claims that common id first, which takes one more trip.
+
+## Without claims
+
+The ledger's table has only ids, and only since rules 5. The history has the texts, so the gateway searches it before ordering, and marks the request as a repeat. That needs no rule, so it holds under rules 4 and beside replicas of 0.4.0.
+An alias that can be derived is one more lookup in the index of ids, which memory answers for a new one. A bare hash has none, so the search must go the other way, from the old payments' texts.
+
+| Option | Result |
+|---|---|
+| Refuse every hash that has no claim | Not built. `payment_id_of` is how 0.4.0's manual pays, and a member that never had a connector gains nothing |
+| Put the aliases in the index, and index the history again | Not built. A start would read terabytes, and again after each rollback |
+| Search the payee's or the payer's statement for each hash | Not built. A settlement account is in every block |
+| Have the command and the libraries search | Not built. It misses gRPC, and each run would read the feed |
+| **Read the member's history once, in the gateway, and keep a mark for each old payment** | Chosen. It goes back only to `since`, takes the resolver's fair turns, and is bounded at 2^21 marks, past which a hash is too old |
+
+One new posting names the blocks in which a member has an earlier release's rows. It is trusted for blocks of rules 5, and those that this process has appended, so a new ledger reads no block. A member with no marks then takes the same path as a UUID.
+
+An earlier page argued that no fix is possible without details: the ledger has two hashes of an unknown text, and the next instalment looks the same. That shows only that it cannot know, and then it must refuse. So equal accounts and amounts are a conflict, which records nothing. Three things keep that from sound payments:
+
+- Only a payment under a text counts. Releases 0.3.0 and 0.4.0 claimed each `TxId` first, which tells a message from CSV. JSON under rules 3 and all of 0.2.0 count without that sign.
+- Two references that differ are two payments, as for the copies of files. Behind settlement accounts, equal amounts are otherwise far too common.
+- A later `since`, a UUID or the text itself gets the payment through. An earlier release that comes second has none of these, and must send its details or be upgraded.
+
+One wrong guess was that a `since` which is a time becomes the height of that time. It becomes the floor, so the time is now compared with the block's. Another was that a gateway's history has each claim that it has acknowledged. It may not, so these searches pass through the history's queue.
+
+[What is left](../bugs/clients/bare-hash.md#what-is-left) has its own page.
 
 ## Could new rules win the trip back?
 

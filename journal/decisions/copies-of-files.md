@@ -36,6 +36,8 @@ A file with 1,024 later ones is still paid again under a later date, and so is o
 | Also for a pacs.008 | Not built. Two customers' payments may well be equal |
 | No way out but a changed reference | A retry of rows that were all refused is equal too, and so is a second instalment. Hence `--again` |
 
+Earlier releases make no such claim, so [their payments are compared](../bugs/files/copy-of-an-old-file.md) with the rows.
+
 Two copies that race across midnight in UTC can both pass. So can the copy of a file that was itself let through by a claim of the same day in UTC which was over 20 hours old.
 
 ## The cost

@@ -1,6 +1,6 @@
 # Two kinds of sound file are refused
 
-**Status:** fixed. A client that was retired before rules 5 stays so.
+**Status:** partly fixed. A client that was retired before rules 5 stays so.
 
 ## How it showed
 
@@ -15,6 +15,11 @@ The guard against a split text does not ask whether that text was quoted. Late r
 
 The reader keeps each row as it is written, and the guard passes a quoted text. From rules 5 on a retirement passes over that number.
 Refusing such a span was built first. It broke a test that retires up to 2^64 - 1, and a program that repeats a retirement until it is refused would have taken that for its end.
+
+## What is left
+
+A retirement frees the client's numbers, which were the only record of the files sent with `--late`. Another client number was considered, and would pay again any such file that is past retention. The ledger cannot know which those are, so the command refuses, and says to make a new file of the rows.
+[`client_that_rules_4_retired_bars_every_late_file`](../../../check/cases/client_that_rules_4_retired_bars_every_late_file.py) is expected to fail.
 
 ## Test
 

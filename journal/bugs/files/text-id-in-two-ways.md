@@ -17,7 +17,7 @@ Each way claims its [aliases](../../decisions/aliases.md) before it pays. The li
 ## Test
 
 [`text_id_is_paid_by_the_connector_and_again_by_a_file`](../../../check/cases/text_id_is_paid_by_the_connector_and_again_by_a_file.py), and [`one_instruction_is_sent_once_by_every_pair_of_ways`](../../../check/cases/one_instruction_is_sent_once_by_every_pair_of_ways.py), whose 425 pairs showed 158 faults with the programs of 0.4.0. `client/aliases.rs` has the Rust library.
-[`connector_of_0_4_pays_again_what_python_paid`](../../../check/cases/connector_of_0_4_pays_again_what_python_paid.py) and [`bare_hash_and_a_connector_of_0_4_both_pay`](../../../check/cases/bare_hash_and_a_connector_of_0_4_both_pay.py) hold, and the second fails under rules 4. [`bare_hash_repeats_what_an_earlier_release_paid`](../../../check/cases/bare_hash_repeats_what_an_earlier_release_paid.py) shows what [cannot be fixed](../../decisions/aliases.md#where-no-fix-is-possible).
+[`connector_of_0_4_pays_again_what_python_paid`](../../../check/cases/connector_of_0_4_pays_again_what_python_paid.py) and [`bare_hash_and_a_connector_of_0_4_both_pay`](../../../check/cases/bare_hash_and_a_connector_of_0_4_both_pay.py) hold. [Bare hashes](../clients/bare-hash.md) have their own page.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A refused instruction settled after a recovery, if its date was ahead
 
-**Status:** partly fixed. JSON from a fast clock can still settle, if the recovery comes within a minute of the refusal.
+**Status:** partly fixed. JSON from a fast clock can still settle if only the stream or a status has told of its refusal.
 
 ## How it showed
 
@@ -14,10 +14,13 @@ The guard compared the recovery with the time that the instruction states. An at
 
 For a message, the guard uses that earliest time.
 
+The same was built for JSON, and stopped the fast hub. But it gave every hub with a true clock 409 for the first minute of a timeline, which broke three cases, so it was taken out.
+Now the connector answers JSON with a refusal or a rejection only once the ledger's date has reached the instruction's. Any later recovery is then later than that date too, and a true clock loses nothing. In a timeline's first minute it also withholds JSON that is dated over a second ahead.
+
 ## What is left
 
-The same was built for JSON, and stopped the fast hub. But it gave every hub with a true clock 409 for the first minute of a timeline, which broke three cases, so it was taken out.
-The next attempt is to tell no refusal of an instruction that is dated ahead, in its answer, a status or the stream, until the ledger's date in that timeline has passed it. A refusal that was told then predates any later recovery by its own date, and a true clock loses nothing. The stream would need the instruction's date, which the details do not hold.
+The stream and a status tell of a refusal at once. They would need the instruction's date, which the details do not hold, and a stream that waited would let incoming offers expire. The repeat then settles if the recovery comes before the instruction's time, and the repeat after it.
+Withholding JSON that arrives late in that first minute would narrow this, but would refuse a true hub's instruction that had merely been retried.
 
 ## What was ruled out
 
@@ -29,8 +32,9 @@ The repeat of an eastern message and a new local one can be the same bytes at th
 
 ## Test
 
-[`fast_hub_clock_lets_a_refused_instruction_settle`](../../../check/cases/fast_hub_clock_lets_a_refused_instruction_settle.py) is expected to fail, and [`eastern_local_time_lets_a_refused_message_settle`](../../../check/cases/eastern_local_time_lets_a_refused_message_settle.py) holds.
+[`fast_hub_clock_lets_a_refused_instruction_settle`](../../../check/cases/fast_hub_clock_lets_a_refused_instruction_settle.py) and [`eastern_local_time_lets_a_refused_message_settle`](../../../check/cases/eastern_local_time_lets_a_refused_message_settle.py) hold. [`fast_hub_clock_lets_a_refusal_on_the_stream_settle`](../../../check/cases/fast_hub_clock_lets_a_refusal_on_the_stream_settle.py) is expected to fail.
 
 ## Cost
 
 A new message with no offset needs `after-recovery` for 14 hours more than its zone is behind UTC. [One test](../../reviews/changed-tests/copies-and-late-instructions.md) demanded otherwise.
+A refusal of JSON takes one more read, and comes as late as its sender's clock is fast.

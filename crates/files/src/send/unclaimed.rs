@@ -304,7 +304,9 @@ impl Run<'_> {
 
     fn link(&self, sought: &Sought<'_>, entry: &FeedEntry) -> Option<Link> {
         let sent = entry.sent.as_ref().filter(|it| it.client == 0 && it.request.seq.0 == 0)?;
-        self.old_copy.borrow_mut().iter_mut().for_each(|it| it.note(entry));
+        if self.file.created <= Some(age::time(entry.time)) {
+            self.old_copy.borrow_mut().iter_mut().for_each(|it| it.note(entry));
+        }
         let operation = &sent.request.operation;
         let id = operation.payment_id().filter(|_| operation.stated_currency().is_some())?;
         let is_own = |at: &usize| {

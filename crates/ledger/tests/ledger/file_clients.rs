@@ -106,3 +106,35 @@ fn rules_5_use_up_the_bare_id_of_what_release_0_4_0_sends_under_a_text() {
         }
     }
 }
+
+#[test]
+fn under_rules_5_only_one_of_two_ways_can_claim_the_other_and_a_claim_stops_no_copy_of_its_own_way()
+{
+    let (bare, own) = (PaymentId::from_name("A"), Subject::Payment.message_id("A"));
+    let nothing = Operation::Transfer(Transfer::new(AccountId(0), AccountId(0), Amount(0)));
+    let details = Details::new(&br#"{"$iso20022":1,"PmtId":{"TxId":"A"}}"#[..]).unwrap();
+    let mut ledger = Checked::under(RulesVersion::V5);
+    for (client, operation, effect) in [
+        (FILE_CLIENT, Subject::Payment.claim(own).with_id(bare), NEW),
+        (0, Subject::Payment.claim(bare).with_id(own), Effect::Duplicate),
+        (0, nothing.clone().with_id(bare), Effect::Duplicate),
+        (UNCLAIMING_CLIENT, nothing.with_details(details).with_id(own), NEW),
+    ] {
+        assert_eq!(ledger.send(BANK, client, 0, operation), effect);
+    }
+}
+
+#[test]
+fn under_rules_5_a_notice_with_no_claims_uses_up_the_id_that_a_connector_claims() {
+    let (hash, payment_id) = (PaymentId::from_name("A"), PaymentId::from_name("paid"));
+    let (kind, to) = (NoticeKind::Recall, MemberId(2));
+    let subject = Subject::Notice(kind, payment_id);
+    let notice = Notice { to, payer: BANK, payment_id, kind, reason: None };
+    let claim = |own| subject.claim(own).with_id(subject.alias_of_hash("A"));
+    for (own, is_duplicate) in [(subject.message_id("A"), true), (hash, false)] {
+        let mut ledger = Checked::under(RulesVersion::V5);
+        assert_eq!(ledger.send(BANK, 0, 0, claim(own)), NEW);
+        let effect = ledger.send(BANK, 0, 0, Operation::from(notice).with_id(hash));
+        assert_eq!(effect == Effect::Duplicate, is_duplicate, "{effect:?}");
+    }
+}

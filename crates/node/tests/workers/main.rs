@@ -15,6 +15,7 @@ mod lookups;
 mod probes;
 mod repeats;
 mod rig;
+mod rivals;
 mod seals;
 mod sectors;
 mod stranded;

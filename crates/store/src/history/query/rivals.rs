@@ -25,7 +25,9 @@ use super::{
 };
 use crate::{
     Disk,
-    history::{HistoryReader, PaymentName, Unavailable, index::mentions::Key},
+    history::{
+        HistoryReader, PaymentName, Unavailable, index::mentions::Key, segment::excerpt::Interest,
+    },
 };
 
 /// All members' marks together, which then take up to 70 MB.
@@ -475,8 +477,8 @@ impl<D: Disk> Finder<'_, D> {
             let (segment, heights) = self.visit.mentions(key, reading.next)?;
             let mut end = segment.last.min(newest).next();
             for height in heights.into_iter().take_while(|it| *it <= newest) {
-                let block = self.visit.decoded(height)?;
-                self.count_steps(block.requests() + block.stored_bytes() / 128);
+                let block = self.visit.decoded_for(height, Some(&Interest::Feed(member)))?;
+                self.count_steps(block.cost() + block.stored_bytes() / 128);
                 reading.note(side, &block, member);
                 let is_first_of_rules_5 = block.block.executed.header.rules >= RulesVersion::V5
                     && rules_5_at.is_none_or(|it| height < it);

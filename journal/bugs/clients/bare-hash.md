@@ -1,0 +1,36 @@
+# A hash, or a return with no claims, repeated what a connector had sent
+
+**Status:** partly fixed. A hash with a sequence number, one with no `since` past retention, and a race before rules 5 can still pay twice.
+
+## How it showed
+
+The checks of [the aliases](../../reviews/check-of-aliases-and-recoveries.md) found that `--id` with a text's hash paid again what an earlier release had paid under that text, in either order. So did a return or a recall by a client that makes no claims. A connector of 0.4.0 also answered 409 for an instruction that one of this release had claimed, and two ways that raced could bar each other.
+
+## Cause
+
+Only claims linked an instruction's ids, and these senders make none. The rule that stood in for them knew only texts that were paid under rules 5, and could not tell a claim from a payment.
+
+## Fix
+
+[The gateway searches the history](../../decisions/aliases.md#without-claims) for the instruction's other ids, and refuses where it cannot know. From rules 5 on [one rule](../../decisions/aliases.md#one-rule-for-the-ledger) stops the races.
+
+## Cost
+
+- The first hash of a member after a gateway's start waits for a reading of that member's history since `since`. From before rules 5 that is every block that concerns it. It was not timed on a large ledger.
+- A return or a recall takes up to five more lookups at its gateway, and one more row of the ledger's table. So does each claim take a row. A library's return under a text takes one more trip.
+- An equal instalment beside an earlier release's payment without details is a conflict, until it has a later `since`, a UUID or its text.
+
+## What is left
+
+| Case | What was considered |
+|---|---|
+| The hash has a sequence number | A logbook's ids are hashes with numbers too, and nothing tells them apart. They would wait for the reading, and a conflict by likeness would leave a gap in their numbers |
+| It has no `since`, and the old payment is past retention | Refusing would stop every program that pays under hashes with no `since` once the floor rises, which 0.4.0 allows. The state does not say whether the ledger ever ran earlier rules |
+| A message with a `UETR` and no details comes second | Only a search by reference finds the claim of its `TxId`, which every row with a UUID would then pay for |
+| CSV of an earlier release meets a message of one without details | Their rows under different ids are mostly different payments, and those commands have no way to say so |
+| A race, or a gateway that lags | The table can stop that only under rules 5, and only by the text. A likeness there could not heed `since` |
+
+## Test
+
+[`bare_hash_repeats_what_was_paid_before_the_upgrade`](../../../check/cases/bare_hash_repeats_what_was_paid_before_the_upgrade.py), [`bare_hash_repeats_what_an_earlier_release_paid`](../../../check/cases/bare_hash_repeats_what_an_earlier_release_paid.py), [`return_with_no_claims_repeats_a_connectors`](../../../check/cases/return_with_no_claims_repeats_a_connectors.py) and [`old_connector_calls_what_a_new_one_pays_a_conflict`](../../../check/cases/old_connector_calls_what_a_new_one_pays_a_conflict.py) hold. `crates/node/tests/workers/rivals.rs` counts the search's work.
+[`bare_hash_escapes_the_gateways_search`](../../../check/cases/bare_hash_escapes_the_gateways_search.py) is expected to fail.
