@@ -18,7 +18,7 @@ use kestrel_store::{
 };
 use kestrel_types::{
     Batch, Evidence, Height, MemberId, PaymentId, Subject, Suspicion, TimelineId, Timestamp,
-    Unclaimed, codec,
+    Unclaimed, Way, codec,
 };
 
 use super::{
@@ -40,12 +40,22 @@ pub struct IdSearch {
     found: Vec<u16>,
     /// The positions of the requests whose rivals are still to be sought, the next last.
     suspects: Vec<u16>,
+    barrier: Barrier,
     /// The positions of the returns and notices whose payments may be past retention.
     expired: Vec<u16>,
     /// Whether a block that may have one of the ids is unreadable.
     has_failed: bool,
     /// Whether this replica lacks such a block.
     has_gap: bool,
+}
+
+/// A sender may just have been told of a claim that the history has yet to append. A search whose verdict turns on that
+/// passes through the history's queue once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Barrier {
+    Unneeded,
+    Due,
+    Passed,
 }
 
 /// The work that takes an admitted batch towards the log. Every batch must enter this way. A search that it
@@ -86,6 +96,7 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
     let suspects = ids.iter().rev().map(|(at, _)| *at).filter(may_have_rival).collect();
     let search = IdSearch {
         suspects,
+        barrier: Barrier::Unneeded,
         submission,
         batch,
         doubtful,
@@ -137,9 +148,6 @@ impl IdSearch {
         let is_past_retention = self.is_past_retention(history);
         if self.is_done() && !(is_past_retention && self.named_time().is_some()) {
             self.conclude(history, is_past_retention)
-        } else if !self.suspects.is_empty() && self.submission.suspicion.take().is_some() {
-            // Their senders may just have been told of claims, which the search must see.
-            Work::Archive(ArchiveWork::Search(self))
         } else {
             Work::Resolve(ResolveWork::Ids(self))
         }
@@ -171,8 +179,9 @@ impl IdSearch {
         self.has_failed
     }
 
+    /// Whether the resolver has rivals to seek before it ends the search.
     pub(super) fn has_suspects(&self) -> bool {
-        !self.suspects.is_empty()
+        !self.suspects.is_empty() && self.barrier != Barrier::Due
     }
 
     /// Seeks the rivals of the requests whose own ids are new, until the finder's cost has reached `cost_max`.
@@ -194,12 +203,14 @@ impl IdSearch {
                 _ if self.expired.contains(&at) => Timestamp(0),
                 (_, original) => original.map_or(Timestamp(u64::MAX), |it| it.date),
             };
-            match finder.find_rival(
-                (history, readings),
-                &it,
-                NotBefore { original, ..not_before },
-                cost_max,
-            ) {
+            let not_before = NotBefore { original, ..not_before };
+            let rival = finder.find_rival((history, readings), &it, not_before, cost_max);
+            let turns_on_claims = matches!(rival, Ok(Rival::Found | Rival::TooMany))
+                || it.way != Way::Plain && it.operation.details().is_none();
+            if turns_on_claims && self.barrier == Barrier::Unneeded {
+                return self.barrier = Barrier::Due;
+            }
+            match rival {
                 Ok(Rival::None) => {}
                 Ok(Rival::Found) => {
                     self.found.push(at);
@@ -218,6 +229,9 @@ impl IdSearch {
 
     /// Asks for a request's id if that is doubtful, and otherwise for any payment that the request names.
     pub(super) fn question(&self, at: u16) -> Option<Question> {
+        if self.barrier == Barrier::Passed {
+            return None;
+        }
         let (payer, operation) = (self.member(), &self.batch.requests[usize::from(at)].operation);
         let Ok(nth) = self.doubtful.binary_search_by_key(&at, |(at, _)| *at) else {
             return operation.payment_id().and(Question::earlier_payment(payer, operation));
@@ -279,6 +293,10 @@ impl IdSearch {
     /// Ends the search, complete or not. A time became a height under a floor that may since have risen, so it is
     /// compared with the present one.
     pub(super) fn finish<D: Disk>(mut self, history: &HistoryReader<D>) -> Work {
+        if self.barrier == Barrier::Due {
+            self.barrier = Barrier::Passed;
+            return Work::Archive(ArchiveWork::Search(Box::new(self)));
+        }
         let mut is_past_retention = self.is_past_retention(history);
         if let Some(time) = self.named_time().filter(|_| is_past_retention) {
             match history.floor_date() {

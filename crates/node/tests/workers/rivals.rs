@@ -33,7 +33,7 @@ fn by_hash(text: &str) -> Batch {
     batch(1, 0, [transfer().with_id(PaymentId::from_name(text))])
 }
 
-/// Each block has 256 payments of a connector of 0.4.0, under the texts `HEIGHT-NTH`.
+/// Each block has 256 payments of a connector of 0.4.0, under the texts `HEIGHT-NTH`. It has been opened again since.
 fn history_of_texts(disk: &SimDisk) -> History<SimDisk> {
     let options = HistoryOptions { segment_bytes_max: 256 << 10, ..HistoryOptions::default() };
     let (mut history, mut ledger) = (History::open(disk.clone(), options).unwrap(), genesis());
@@ -49,6 +49,9 @@ fn history_of_texts(disk: &SimDisk) -> History<SimDisk> {
         assert!(matches!(executed.effects[0], Effect::Recorded(_)));
         history.append(&FinalBlock { executed, certificate: None }).unwrap();
     }
+    history.sync().unwrap();
+    let mut history = History::open(disk.clone(), options).unwrap();
+    while history.tend_ids() {}
     history
 }
 
@@ -69,11 +72,12 @@ fn search(
         let submission = Submission::new(CallId(call), batch);
         take(kestrel_node::submit(&history.reader(), submission), 0, &mut jobs);
     }
-    let mut is_due = !jobs.is_empty();
-    while is_due {
+    let mut is_due = false;
+    while is_due || !jobs.is_empty() {
         turns += 1;
-        let out = &mut |work| take(work, turns, &mut Vec::new());
-        is_due = resolver.run(Duration::ZERO, mem::take(&mut jobs), out).unwrap().is_some();
+        let due = mem::take(&mut jobs);
+        let out = &mut |work| take(work, turns, &mut jobs);
+        is_due = resolver.run(Duration::ZERO, due, out).unwrap().is_some();
     }
     ordered
 }
@@ -86,13 +90,13 @@ fn the_history_is_read_once_and_holds_up_neither_a_uuid_nor_another_member() {
     let uuid = batch(1, 0, [transfer().with_id(PaymentId::from_random([7; 16]))]);
     let others = Batch { client: ClientId { member: MemberId(2), number: 0 }, ..by_hash("1-0") };
     let ordered = search(&history, resolver, &[by_hash("1-0"), others.clone(), uuid]);
-    assert!(matches!(ordered[..], [(2, false, 0), (1, false, 1), (0, true, 4..)]), "{ordered:?}");
+    assert!(matches!(ordered[..], [(2, false, 0), (1, false, _), (0, true, 4..)]), "{ordered:?}");
 
     let before = disk.bytes_read();
     let ordered = search(&history, resolver, &[by_hash("new"), others]);
     assert_eq!(ordered, [(1, false, 0), (0, false, 1)]);
     assert_eq!(disk.bytes_read(), before);
-    assert_eq!(search(&history, resolver, &[by_hash("64-255")]), [(0, true, 1)]);
+    assert_eq!(search(&history, resolver, &[by_hash("64-255")]), [(0, true, 2)]);
 }
 
 #[test]

@@ -80,6 +80,11 @@ impl OldFiles {
         self.last.insert(member, height);
         self.quiet_from.remove(&member);
     }
+
+    fn quiet_from(&self, member: MemberId) -> Option<Height> {
+        let opened = self.keyed_above.filter(|_| !self.last.contains_key(&member));
+        self.quiet_from.get(&member).copied().into_iter().chain(opened.map(Height::next)).min()
+    }
 }
 
 /// The members for which a block holds what an earlier release's connector or `file send` may have sent.
@@ -262,7 +267,7 @@ impl Readings {
 impl<D: Disk> HistoryReader<D> {
     /// Whether memory shows that no bare hash of this member's has a rival. It never waits for the disk.
     pub fn has_no_old_files(&self, member: MemberId, not_before: NotBefore) -> bool {
-        let quiet_from = self.shared.old_files.read().quiet_from.get(&member).copied();
+        let quiet_from = self.shared.old_files.read().quiet_from(member);
         quiet_from.is_some_and(|from| from <= self.first_to_read(self.height_before(not_before)))
     }
 
