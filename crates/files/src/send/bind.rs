@@ -109,7 +109,7 @@ impl Run<'_> {
         let rows = self.file.items.iter().enumerate();
         let mut bindings: Vec<_> = rows.map(bind).collect::<Result<_, Error>>()?;
         for at in Box::pin(self.unreconciled_rows()).await? {
-            bindings[at] = bindings[at].and(Err(Bar::Doubt(Doubt::Recovered(self.timeline))));
+            bindings[at] = bindings[at].and(Err(self.bar_of_unreconciled()));
         }
         for (at, bar) in Box::pin(self.lost_rows(plan, contest)).await? {
             bindings[at] = Err(bar);
