@@ -89,7 +89,7 @@ An alias that can be derived is one more lookup in the index of ids, which memor
 | Have the command and the libraries search | Not built. It misses gRPC, and each run would read the feed |
 | **Read the member's history once, in the gateway, and keep a mark for each old payment** | Chosen. It goes back only to `since`, takes the resolver's fair turns, and is bounded at 2^21 marks, past which a hash is too old |
 
-One new posting names the blocks in which a member has an earlier release's rows. It is trusted for blocks of rules 5, and those that this process has appended, so a new ledger reads no block. A member with no marks then takes the same path as a UUID.
+One new posting names the blocks of rules 5 in which a member has an earlier release's rows, so a new ledger reads no block. It was at first written under any rules, which changed the files of released ones. A member with no marks then takes the same path as a UUID.
 
 An earlier page argued that no fix is possible without details: the ledger has two hashes of an unknown text, and the next instalment looks the same. That shows only that it cannot know, and then it must refuse. So equal accounts and amounts are a conflict, which records nothing. Three things keep that from sound payments:
 

@@ -8,7 +8,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use kestrel_types::{AccountId, BusinessDate, Executed, Height, MemberId};
+use kestrel_types::{AccountId, BusinessDate, Executed, Height, MemberId, RulesVersion};
 
 use super::table::{Coarsen, Row};
 use crate::history::{
@@ -40,7 +40,8 @@ pub(in crate::history) enum Key {
     Member(MemberId),
     /// The business day of this date was closed.
     Day(BusinessDate),
-    /// An earlier release's connector or `file send` may have sent a request for the member.
+    /// An earlier release's connector or `file send` may have sent a request for the member. Only blocks of rules 5
+    /// or later have it, since release 0.4.0 may have indexed any other.
     OldFiles(MemberId),
 }
 
@@ -213,7 +214,9 @@ impl Postings {
         self.newest.extend(closed.map(|date| posting(Key::Day(date))));
         let told = Announcement::of(executed).into_iter().flat_map(|it| it.readers);
         self.newest.extend(told.map(|member| posting(Key::Member(member))));
-        self.newest.extend(senders_of_old_files(executed).map(|it| posting(Key::OldFiles(it))));
+        if header.rules >= RulesVersion::V5 {
+            self.newest.extend(senders_of_old_files(executed).map(|it| posting(Key::OldFiles(it))));
+        }
         self.add_keys(&[], header.height);
     }
 

@@ -66,9 +66,9 @@ pub struct NotBefore {
 /// What the history's writer and its readings share, so that most hashes need no search.
 #[derive(Default)]
 pub(in crate::history) struct OldFiles {
-    /// The blocks above this height are indexed under [`Key::OldFiles`]. Release 0.4.0 left that out.
-    pub(in crate::history) keyed_above: Option<Height>,
-    /// The block with such a request that was last indexed, for each member.
+    /// The newest height when the history was opened.
+    pub(in crate::history) opened_at: Option<Height>,
+    /// The highest block with such a request that has been indexed since then, for each member.
     last: HashMap<MemberId, Height>,
     /// For some members, the height from which on no block has left a mark.
     quiet_from: HashMap<MemberId, Height>,
@@ -77,13 +77,18 @@ pub(in crate::history) struct OldFiles {
 impl OldFiles {
     /// Takes note of a block before readers can see it.
     pub(in crate::history) fn note(&mut self, member: MemberId, height: Height) {
-        self.last.insert(member, height);
+        let last = self.last.entry(member).or_default();
+        *last = height.max(*last);
         self.quiet_from.remove(&member);
     }
 
+    /// The height from which on the member has no such request, if the blocks since the opening show one.
+    fn none_from(&self, member: MemberId) -> Option<Height> {
+        Some(self.opened_at?.max(self.last.get(&member).copied().unwrap_or_default()).next())
+    }
+
     fn quiet_from(&self, member: MemberId) -> Option<Height> {
-        let opened = self.keyed_above.filter(|_| !self.last.contains_key(&member));
-        self.quiet_from.get(&member).copied().into_iter().chain(opened.map(Height::next)).min()
+        self.quiet_from.get(&member).copied().into_iter().chain(self.none_from(member)).min()
     }
 }
 
@@ -237,7 +242,7 @@ pub struct Readings {
     all: BTreeMap<(MemberId, Side, bool), Reading>,
     marks: usize,
     marks_max: usize,
-    /// A block of rules 5, from which on release 0.4.0 can have indexed none.
+    /// A block of rules 5, from which on the index has [`Key::OldFiles`].
     rules_5_at: Option<Height>,
 }
 
@@ -273,9 +278,11 @@ impl<D: Disk> HistoryReader<D> {
 
     /// A height from `from` on, below which the member has no request of release 0.4.0's connector or `file send`.
     pub fn skip_to_old_files(&self, member: MemberId, from: Height, last: Height) -> Height {
-        let is_keyed = self.shared.old_files.read().keyed_above.is_some_and(|it| it < from)
-            || self.header(from).is_ok_and(|it| it.rules >= RulesVersion::V5);
-        if !is_keyed || from > last {
+        if from > last {
+            return from;
+        } else if self.shared.old_files.read().none_from(member).is_some_and(|it| it <= from) {
+            return last.next();
+        } else if !self.header(from).is_ok_and(|it| it.rules >= RulesVersion::V5) {
             return from;
         }
         let (mut visit, key) = (self.visit(), Key::OldFiles(member));
@@ -468,12 +475,15 @@ impl<D: Disk> Finder<'_, D> {
         newest: Height,
         cost_max: usize,
     ) -> Result<(), Unavailable> {
-        let keyed_above = history.shared.old_files.read().keyed_above;
+        let none_from = history.shared.old_files.read().none_from(member);
+        let none_from = none_from.filter(|_| side == Side::Messages);
         loop {
             let from = reading.next.max(history.first_to_read(Height(0)));
-            let is_keyed = side == Side::Messages
-                && (keyed_above.is_some_and(|it| it < from)
-                    || rules_5_at.is_some_and(|it| it <= from));
+            if none_from.is_some_and(|it| it <= from) {
+                reading.next = from.max(newest.next());
+                return Ok(());
+            }
+            let is_keyed = side == Side::Messages && rules_5_at.is_some_and(|it| it <= from);
             let key = if is_keyed { Key::OldFiles(member) } else { Key::Member(member) };
             reading.next = self.visit.skip_up(key, from, newest).min(newest.next()).max(from);
             if reading.next > newest {
