@@ -16,26 +16,23 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [In a fast drain, one late copy left a follower behind](consensus/late-copy-leaves-a-follower-behind.md) | partly fixed |
-| [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
-| [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | open |
+| [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | partly fixed |
+| [One replica's losses were noticed late](consensus/one-lossy-replica-is-noticed-late.md) | partly fixed |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
-| [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
-| [Four scenarios of links fail on some seeds](consensus/scenarios-of-links-that-fail.md) | open |
-| [Timed scenarios of members fail on some seeds](consensus/scenarios-of-members-that-fail.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
-| [In the simulator, an accused voter that has missed an epoch never comes back](recovery/accused-voter-misses-an-epoch.md) | open |
+| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | partly fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | partly fixed |
 | [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [A voter goes back to the old timeline during a recovery](recovery/voter-goes-back-to-the-old-timeline.md) | open |
 | [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
 | [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
+| [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | partly fixed |
 | [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
@@ -48,16 +45,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
-| [An open stream takes about 7 KiB more than it is charged](server/open-stream-is-undercharged.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
-| [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
-| [A rollback just at the end of rules 2 leaves a history that no later release can execute](upgrades/rollback-at-the-end-of-rules-2.md) | open |
 | [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
 
 ## Backup
@@ -268,6 +262,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Notices about an offer stopped its payee's stream](connector/notices-stop-a-stream.md) | fixed |
 | [A NUL in a reference stopped the payee's hub](connector/nul-in-a-reference.md) | fixed |
 | [One wrong instruction stops a whole array](connector/one-wrong-instruction-stops-an-array.md) | fixed |
+| [The status of a bank's own old payment was "not found"](connector/own-old-payment-is-not-found.md) | fixed |
 | [A bank's own transfer came in and never went out](connector/own-transfer.md) | fixed |
 | [A padded TxId had another offer accepted](connector/padded-transaction-id.md) | fixed |
 | [A payment with no id was returned as another bank's](connector/payment-with-no-id.md) | fixed |
@@ -330,11 +325,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One large batch unseated every leader on thin links](consensus/large-batch-unseats-every-leader.md) | fixed |
 | [In a fast drain, one late copy left a follower behind](consensus/late-copy-leaves-a-follower-behind.md) | partly fixed |
 | [A late heartbeat made a sound peer abstain, and a sound replica restart](consensus/late-heartbeat-silences-a-witness.md) | fixed |
-| [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | open |
+| [A leader takes a peer's date, and then withholds its vote from its own blocks](consensus/leader-refuses-its-own-date.md) | fixed |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
-| [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | open |
+| [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | partly fixed |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
+| [One replica's losses were noticed late](consensus/one-lossy-replica-is-noticed-late.md) | partly fixed |
 | [An overload moved the lead from replica to replica](consensus/overload-moves-the-lead.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | fixed |
@@ -343,11 +339,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 | [On a thin link, a catch-up waited long for a source that had died](consensus/pull-waits-for-a-dead-source.md) | fixed |
 | [A follower counted an outage twice, and ignored an honest leader](consensus/replaced-block-counts-an-outage-twice.md) | fixed |
-| [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | open |
+| [Each restart lets wrong clocks carry the date another day ahead](consensus/restart-lets-the-date-gain-a-day.md) | fixed |
 | [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [A restored leader with a rival of a closing block never catches up](consensus/rival-of-a-closing-block.md) | fixed |
-| [Four scenarios of links fail on some seeds](consensus/scenarios-of-links-that-fail.md) | open |
-| [Timed scenarios of members fail on some seeds](consensus/scenarios-of-members-that-fail.md) | open |
+| [Four scenarios of links failed on some seeds](consensus/scenarios-of-links-that-fail.md) | fixed |
+| [Timed scenarios of members failed on some seeds](consensus/scenarios-of-members-that-fail.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [A busy moment made a gateway hold its members back for seconds](consensus/short-queue-throttles-a-gateway.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
@@ -497,13 +493,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W10: `status` said that nothing acknowledged was lost when it was](recovery/W10-nothing-is-lost.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](recovery/X3-honest-cursors-refused.md) | fixed |
 | [Y2: A replica that was closed to members said that it served](recovery/Y2-closed-replica-says-that-it-serves.md) | fixed |
-| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | fixed |
+| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | partly fixed |
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A follower that began to catch up with a backlog pulled the same blocks again and again](recovery/a-catch-up-pulls-the-same-blocks-again.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
-| [In the simulator, an accused voter that has missed an epoch never comes back](recovery/accused-voter-misses-an-epoch.md) | open |
+| [An accused voter that had missed an epoch never came back](recovery/accused-voter-misses-an-epoch.md) | fixed |
 | [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
 | [The conflict after a recovery called a kept payment unpaid, and did not say what to do](recovery/conflict-after-a-recovery-misleads.md) | fixed |
 | [A cut by a lost key's file drops a sound key's payment](recovery/cut-by-a-lost-keys-file-drops-a-sound-keys-payment.md) | fixed |
@@ -579,7 +575,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
 | [Two restored machines bore each other out, and lost a payment](recovery/two-restored-machines.md) | fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [A voter goes back to the old timeline during a recovery](recovery/voter-goes-back-to-the-old-timeline.md) | open |
+| [A voter goes back to the old timeline during a recovery](recovery/voter-goes-back-to-the-old-timeline.md) | fixed |
 
 ## Retention
 
@@ -640,7 +636,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
 | [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
-| [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | fixed |
+| [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | partly fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [An observer's index of the archive stops short, and old reads fail](retention/index-of-the-archive-stops-short.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
@@ -791,7 +787,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One payment's notices made a shared read take seconds](server/notices-multiply-a-shared-read.md) | fixed |
 | [One wrong clock judged the close of a day](server/one-clock-judges-a-close.md) | fixed |
 | [One member held a lane for a fifth of a second](server/one-member-holds-the-lane.md) | fixed |
-| [An open stream takes about 7 KiB more than it is charged](server/open-stream-is-undercharged.md) | open |
+| [An open stream took about 7 KiB more than it was charged](server/open-stream-is-undercharged.md) | fixed |
 | [A sound payment was invalid while the date was in doubt](server/payment-is-invalid-while-the-date-is-in-doubt.md) | fixed |
 | [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |
 | [A POST passed over a timeline in its query](server/query-of-a-post.md) | fixed |
@@ -836,7 +832,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [A lost timeline's file entered a closed volume](storage/lost-timeline-in-a-closed-volume.md) | fixed |
 | [A merge filled the reserve, and stopped every replica](storage/merge-fills-the-reserve.md) | fixed |
-| [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | open |
+| [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | fixed |
 | [A replica at a quota on inodes stopped again and again](storage/quota-on-inodes.md) | fixed |
 | [The repair of a new segment forgot which ids its lost block does not have](storage/repair-forgets-what-a-lost-block-lacks.md) | fixed |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
@@ -911,6 +907,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [No program of 0.2.0 could close a day ahead of UTC](upgrades/previous-release-cannot-close-early.md) | fixed |
 | [A repeated migration forgot that the disk was current](upgrades/repeated-migration-forgets-a-current-disk.md) | fixed |
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
-| [A rollback just at the end of rules 2 leaves a history that no later release can execute](upgrades/rollback-at-the-end-of-rules-2.md) | open |
+| [A rollback just at the end of rules 2 leaves a history that no later release can execute](upgrades/rollback-at-the-end-of-rules-2.md) | fixed |
 | [New rules started under new voters that lacked them](upgrades/rules-start-under-new-voters.md) | fixed |
 | [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |

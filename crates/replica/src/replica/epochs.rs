@@ -58,7 +58,8 @@ impl Replica {
     /// The ways to the former voters that are in touch. They may hold history that no present one has yet.
     pub(super) fn released_voters(&self) -> Vec<Route> {
         let (peers, former) = (&self.shell.peers, self.epochs.voters_from(Epoch::FIRST));
-        let in_touch = self.surveyors.in_touch(self.shell.clock.monotonic).map(|(it, _)| it);
+        let rules = self.log.chain().final_header().next_rules;
+        let in_touch = self.surveyors.in_touch(rules, self.shell.clock.monotonic).map(|(it, _)| it);
         let released =
             in_touch.filter(|it| former.contains(it.replica) && !peers.contains(it.replica));
         released.map(|it| peers.route_to(it)).collect()
@@ -116,6 +117,9 @@ impl Replica {
 
     /// A machine that was restored with its memory must find that out before it enters an epoch again. Its
     /// peers send it no heartbeats of the old epoch, so their evidence comes with the handovers.
+    ///
+    /// Only heartbeats of the new epoch can end a mere accusation. So a voter whose doubt lasts goes there, still
+    /// accused, and without learning whom the closing block has named.
     fn on_handovers(&mut self, Envelope { route, message, greeting, .. }: Envelope) {
         let (from, is_for_this_life) = (route.from.replica, route.to == self.shell.peers.me());
         if let Some(greeting) = greeting
@@ -124,10 +128,11 @@ impl Replica {
         {
             return self.halt(Halt::Restored(evidence));
         }
-        if let Message::Handovers(all) = message
-            && (!self.memory.is_accused() || !self.is_voter())
-        {
+        let Message::Handovers(all) = message else { return };
+        if !self.memory.is_accused() || !self.is_voter() {
             self.learn_handovers(all, Some(from));
+        } else if self.memory.lasting_doubt().is_some() {
+            self.learn_handovers(all.into_iter().map(|it| it.handover.into()), None);
         }
     }
 
@@ -140,7 +145,9 @@ impl Replica {
         from: Option<ReplicaId>,
     ) {
         let (before, now) = (self.epochs.newest(), self.shell.clock.monotonic);
-        let was_serving = self.mode.is_trusted() && self.standing() == Standing::Active;
+        let was_serving = self.mode.is_trusted()
+            && self.standing() == Standing::Active
+            && self.memory.lasting_doubt().is_none();
         for mut transition in transitions {
             let voters =
                 [self.epochs.voters_from(self.log.epoch()), transition.handover.roster.voters()];
@@ -390,7 +397,7 @@ pub(super) fn readiness(
     if may_announce(log.chain()) {
         readiness.ready = Default::default();
     }
-    // No observer has shown that it can run those rules.
+    // The observers are judged by the final rules.
     if may_change_rules(log.chain()) {
         let observers = readiness.ready.ids().iter().filter(|id| !cx.peers.voters().contains(*id));
         observers.for_each(|id| _ = readiness.ready.remove(id));
@@ -438,7 +445,8 @@ pub(super) fn ready_replicas(
 ) -> Readiness {
     let roster = epochs.verifier().roster_of(epochs.newest());
     let voters = roster.map(|it| it.voters().map(|id| it.replicas[id].key.clone()));
-    let observers = surveyors.in_touch(now).map(|(it, ready)| (it.replica, ready));
+    let rules = log.chain().final_header().next_rules;
+    let observers = surveyors.in_touch(rules, now).map(|(it, ready)| (it.replica, ready));
     let witnesses = peers.live(now).filter(|(_, it)| log.announcement.is_final_at(it.final_height));
     let others = observers
         .filter(|(id, _)| !peers.voters().contains(*id))

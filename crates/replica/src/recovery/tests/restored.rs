@@ -79,7 +79,7 @@ impl Cluster {
 
     fn deliver(&mut self, envelope: &Envelope) {
         let ends = [envelope.route.from, envelope.route.to].map(|it| it.replica.index());
-        let version = if ends.iter().any(|id| self.of_wire_5.contains(id)) { 5 } else { 6 };
+        let version = if ends.iter().any(|id| self.of_wire_5.contains(id)) { 5 } else { 7 };
         if envelope.message.wire_version() > version {
             return;
         }
@@ -916,6 +916,55 @@ fn within_a_bare_majority_those_that_one_clock_accuses_wait_for_a_fifth_replica(
         cluster.run(ALL, 10 * SECOND);
         assert!((0..3).all(|id| cluster.evidence(id).is_none() == has_jumped));
     }
+}
+
+#[test]
+fn within_a_bare_majority_a_generation_counter_ends_the_doubt_that_one_clock_has_raised() {
+    for counted in [3, 2] {
+        let mut cluster = Cluster::serving();
+        (0..counted).for_each(|id| cluster.machines[id].replica.rely_on_generation_counter());
+        cluster.run(&ALL[..4], 3 * SECOND);
+        cluster.pass(&ALL[3..4], 3 * SECOND);
+        cluster.run(&ALL[..4], 2 * SECOND);
+        for id in 0..counted {
+            assert_eq!(cluster.evidence(id), Some(Restored::SameGeneration));
+            let clock = cluster.clock(id);
+            cluster.machines[id].halt = None;
+            cluster.machines[id].restart_with_its_clocks(7, clock);
+        }
+        cluster.run(&ALL[..4], 5 * SECOND);
+        assert_eq!(cluster.serve(&ALL[..1]), counted == 3);
+        assert_eq!(cluster.status(2).is_in_doubt, counted == 2, "another's counter does not help");
+    }
+}
+
+/// Its peers have gone on to the next epoch, and answer its heartbeats with the handover alone.
+#[test]
+fn an_accused_voter_takes_a_handover_once_its_doubt_has_lasted_and_stays_accused() {
+    let mut cluster = Cluster::serving();
+    let key = SigningKey::from_bytes(&[0; 32]).verifying_key();
+    let roster = Roster { epoch: Epoch(1), ..Roster::founding([key; 7]) };
+    let (balances, remainder) = Default::default();
+    let id = RosterId { epoch: roster.epoch, hash: roster.hash() };
+    let last = cluster.status(0).final_header;
+    let state = state_digest(balances, id.bind(remainder));
+    let header = Header { height: last.height.next(), state, ..last };
+    let signature = |id| (ReplicaId(id), Signature::from_bytes(&[0; 64]));
+    let certificate =
+        Certificate { claim: Claim::of(&header), signatures: (0..4).map(signature).collect() };
+    let handover = Handover { header, certificate, roster, balances, remainder };
+    for id in 0..6 {
+        cluster.tell(id, Event::Handovers(vec![handover.clone()]));
+    }
+    cluster.pass(&ALL[..6], 7 * SECOND);
+
+    cluster.run(ALL, SECOND / 2);
+    assert_eq!(cluster.status(0).newest_epoch, Epoch(1));
+    assert_eq!(cluster.status(6).newest_epoch, Epoch::FIRST);
+    cluster.run(ALL, SECOND);
+    let status = cluster.status(6);
+    assert_eq!(status.newest_epoch, Epoch(1));
+    assert!(status.is_in_doubt && !status.serving);
 }
 
 /// The others have rebooted, and one of them holds the second block or a rival of it. Nobody else has the third.
