@@ -1,6 +1,6 @@
 # Verdict: holds (files)
-"""An earlier release pays CSV with no ids, and claims no digest of its rows. This release then sends it under a new name,
-with its rows in any order. It must be paid again only with --again, and a file with another amount must be paid.
+"""An earlier release pays CSV with no ids, and claims no digest of its rows. This release then sends it under a new
+name, with its rows in any order. It must be paid only with --again, and a file with another amount must be paid.
 """
 
 from files_kit import Office, program_of, verdict

@@ -28,6 +28,7 @@ Only claims linked an instruction's ids, and these senders make none. The rule t
 | It has no `since`, and the old payment is past retention | Refusing would stop every program that pays under hashes with no `since` once the floor rises, which 0.4.0 allows. The state does not say whether the ledger ever ran earlier rules |
 | A message with a `UETR` and no details comes second | Only a search by reference finds the claim of its `TxId`, which every row with a UUID would then pay for |
 | CSV of an earlier release meets a message of one without details | Their rows under different ids are mostly different payments, and those commands have no way to say so |
+| The old payment had no details, and is in a block of rules 5 that every replica has lost | Waiting would stop every hash on a ledger that never had an earlier release |
 | A race, or a gateway that lags | The table can stop that only under rules 5, and only by the text. A likeness there could not heed `since` |
 
 ## Test

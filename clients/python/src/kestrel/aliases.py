@@ -103,7 +103,9 @@ def barred(
 
 
 def _claim(
-    aliases: list[_Alias], send: Callable[[Payments], Results], found: dict[int, errors.KestrelError]
+    aliases: list[_Alias],
+    send: Callable[[Payments], Results],
+    found: dict[int, errors.KestrelError],
 ) -> None:
     """Makes the claims, and adds to `found` why any has failed."""
     for start in range(0, len(aliases), CLAIMS_PER_BATCH):

@@ -6,6 +6,7 @@
 //! references differ. See `journal/decisions/aliases.md`.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     ops::RangeInclusive,
@@ -36,8 +37,8 @@ const MARKS_MAX: usize = 1 << 21;
 const WHOLE_BYTES_MAX: u64 = 256 << 20;
 /// A reading skips to a request's `since` once it is so many blocks behind that, and begins again so far below one.
 const SLACK_BLOCKS: u64 = 1024;
-/// What the search for a claim counts for, in steps of a lookup.
-const CLAIM_STEPS: usize = 256;
+/// What the search for a claim or a header counts for, in steps of a lookup.
+const SEARCH_STEPS: usize = 256;
 
 /// What the history shows of an instruction's rival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -313,12 +314,14 @@ impl<D: Disk> HistoryReader<D> {
 
     /// Whether its sender has the text, and has claimed the id that a message would have.
     fn has_claimed_text(&self, it: &Unclaimed<'_>, since: Height) -> Result<bool, Unavailable> {
+        // The claim is nearly always recent, so a gap must not hide it.
+        let above_gaps = self.gaps().last().map_or(Height(0), |gap| gap.end().next());
         let claim = it.subject.claim(it.id);
         let page = self.find_payments(PaymentQuery {
             reader: it.member,
             name: PaymentName::Reference(claim.transfers()[0].reference.as_deref().unwrap_or("")),
             payer: Some(it.member),
-            from: Place { height: self.first_to_read(since), index: 0 },
+            from: Place { height: self.first_to_read(since).max(above_gaps), index: 0 },
             with_notices: false,
         })?;
         let (of_hash, sent) = (it.aliases(), page.entries.iter().filter_map(|it| it.sent.as_ref()));
@@ -364,7 +367,9 @@ impl<D: Disk> Finder<'_, D> {
             Way::Release04 => (Side::Messages, Vec::new()),
         };
         let since = history.height_before(not_before);
+        let has_read_header = Cell::new(false);
         let is_later = |height: &Height| {
+            has_read_header.set(true);
             *height > since && !history.header(*height).is_ok_and(|it| it.time < not_before.time)
         };
         let judge = |reading: Option<&Reading>| {
@@ -384,10 +389,11 @@ impl<D: Disk> Finder<'_, D> {
             Err(Unavailable::Expired { .. }) => Ok(Rival::Pending),
             reading => reading.map(judge),
         };
+        self.count_steps(SEARCH_STEPS * usize::from(has_read_header.get()));
         if verdict == Ok(Rival::None) || side == Side::Bare {
             return verdict;
         }
-        self.count_steps(CLAIM_STEPS);
+        self.count_steps(SEARCH_STEPS);
         if history.has_claimed_text(it, since)? { Ok(Rival::None) } else { verdict }
     }
 
@@ -488,6 +494,12 @@ impl<D: Disk> Finder<'_, D> {
             reading.next = self.visit.skip_up(key, from, newest).min(newest.next()).max(from);
             if reading.next > newest {
                 return Ok(());
+            }
+            // The ledger's table stands in for a lost block of rules 5, as it does for a request's own id.
+            let lost = history.shared.catalog.read().lost.get(&reading.next.0).cloned();
+            if let Some(lost) = lost.filter(|_| rules_5_at.is_some_and(|it| it < reading.next)) {
+                reading.next = Height(*lost.end()).next();
+                continue;
             }
             let (segment, heights) = self.visit.mentions(key, reading.next)?;
             let mut end = segment.last.min(newest).next();
