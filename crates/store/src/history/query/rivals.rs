@@ -6,6 +6,7 @@
 //! references differ. See `journal/decisions/aliases.md`.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     ops::RangeInclusive,
@@ -25,7 +26,9 @@ use super::{
 };
 use crate::{
     Disk,
-    history::{HistoryReader, PaymentName, Unavailable, index::mentions::Key},
+    history::{
+        HistoryReader, PaymentName, Unavailable, index::mentions::Key, segment::excerpt::Interest,
+    },
 };
 
 /// All members' marks together, which then take up to 70 MB.
@@ -34,8 +37,8 @@ const MARKS_MAX: usize = 1 << 21;
 const WHOLE_BYTES_MAX: u64 = 256 << 20;
 /// A reading skips to a request's `since` once it is so many blocks behind that, and begins again so far below one.
 const SLACK_BLOCKS: u64 = 1024;
-/// What the search for a claim counts for, in steps of a lookup.
-const CLAIM_STEPS: usize = 256;
+/// What the search for a claim or a header counts for, in steps of a lookup.
+const SEARCH_STEPS: usize = 256;
 
 /// What the history shows of an instruction's rival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +67,9 @@ pub struct NotBefore {
 /// What the history's writer and its readings share, so that most hashes need no search.
 #[derive(Default)]
 pub(in crate::history) struct OldFiles {
-    /// The blocks above this height are indexed under [`Key::OldFiles`]. Release 0.4.0 left that out.
-    pub(in crate::history) keyed_above: Option<Height>,
-    /// The block with such a request that was last indexed, for each member.
+    /// The newest height when the history was opened.
+    pub(in crate::history) opened_at: Option<Height>,
+    /// The highest block with such a request that has been indexed since then, for each member.
     last: HashMap<MemberId, Height>,
     /// For some members, the height from which on no block has left a mark.
     quiet_from: HashMap<MemberId, Height>,
@@ -75,8 +78,18 @@ pub(in crate::history) struct OldFiles {
 impl OldFiles {
     /// Takes note of a block before readers can see it.
     pub(in crate::history) fn note(&mut self, member: MemberId, height: Height) {
-        self.last.insert(member, height);
+        let last = self.last.entry(member).or_default();
+        *last = height.max(*last);
         self.quiet_from.remove(&member);
+    }
+
+    /// The height from which on the member has no such request, if the blocks since the opening show one.
+    fn none_from(&self, member: MemberId) -> Option<Height> {
+        Some(self.opened_at?.max(self.last.get(&member).copied().unwrap_or_default()).next())
+    }
+
+    fn quiet_from(&self, member: MemberId) -> Option<Height> {
+        self.quiet_from.get(&member).copied().into_iter().chain(self.none_from(member)).min()
     }
 }
 
@@ -230,7 +243,7 @@ pub struct Readings {
     all: BTreeMap<(MemberId, Side, bool), Reading>,
     marks: usize,
     marks_max: usize,
-    /// A block of rules 5, from which on release 0.4.0 can have indexed none.
+    /// A block of rules 5, from which on the index has [`Key::OldFiles`].
     rules_5_at: Option<Height>,
 }
 
@@ -260,15 +273,17 @@ impl Readings {
 impl<D: Disk> HistoryReader<D> {
     /// Whether memory shows that no bare hash of this member's has a rival. It never waits for the disk.
     pub fn has_no_old_files(&self, member: MemberId, not_before: NotBefore) -> bool {
-        let quiet_from = self.shared.old_files.read().quiet_from.get(&member).copied();
+        let quiet_from = self.shared.old_files.read().quiet_from(member);
         quiet_from.is_some_and(|from| from <= self.first_to_read(self.height_before(not_before)))
     }
 
     /// A height from `from` on, below which the member has no request of release 0.4.0's connector or `file send`.
     pub fn skip_to_old_files(&self, member: MemberId, from: Height, last: Height) -> Height {
-        let is_keyed = self.shared.old_files.read().keyed_above.is_some_and(|it| it < from)
-            || self.header(from).is_ok_and(|it| it.rules >= RulesVersion::V5);
-        if !is_keyed || from > last {
+        if from > last {
+            return from;
+        } else if self.shared.old_files.read().none_from(member).is_some_and(|it| it <= from) {
+            return last.next();
+        } else if !self.header(from).is_ok_and(|it| it.rules >= RulesVersion::V5) {
             return from;
         }
         let (mut visit, key) = (self.visit(), Key::OldFiles(member));
@@ -299,12 +314,14 @@ impl<D: Disk> HistoryReader<D> {
 
     /// Whether its sender has the text, and has claimed the id that a message would have.
     fn has_claimed_text(&self, it: &Unclaimed<'_>, since: Height) -> Result<bool, Unavailable> {
+        // The claim is nearly always recent, so a gap must not hide it.
+        let above_gaps = self.gaps().last().map_or(Height(0), |gap| gap.end().next());
         let claim = it.subject.claim(it.id);
         let page = self.find_payments(PaymentQuery {
             reader: it.member,
             name: PaymentName::Reference(claim.transfers()[0].reference.as_deref().unwrap_or("")),
             payer: Some(it.member),
-            from: Place { height: self.first_to_read(since), index: 0 },
+            from: Place { height: self.first_to_read(since).max(above_gaps), index: 0 },
             with_notices: false,
         })?;
         let (of_hash, sent) = (it.aliases(), page.entries.iter().filter_map(|it| it.sent.as_ref()));
@@ -350,7 +367,9 @@ impl<D: Disk> Finder<'_, D> {
             Way::Release04 => (Side::Messages, Vec::new()),
         };
         let since = history.height_before(not_before);
+        let has_read_header = Cell::new(false);
         let is_later = |height: &Height| {
+            has_read_header.set(true);
             *height > since && !history.header(*height).is_ok_and(|it| it.time < not_before.time)
         };
         let judge = |reading: Option<&Reading>| {
@@ -370,10 +389,11 @@ impl<D: Disk> Finder<'_, D> {
             Err(Unavailable::Expired { .. }) => Ok(Rival::Pending),
             reading => reading.map(judge),
         };
+        self.count_steps(SEARCH_STEPS * usize::from(has_read_header.get()));
         if verdict == Ok(Rival::None) || side == Side::Bare {
             return verdict;
         }
-        self.count_steps(CLAIM_STEPS);
+        self.count_steps(SEARCH_STEPS);
         if history.has_claimed_text(it, since)? { Ok(Rival::None) } else { verdict }
     }
 
@@ -461,22 +481,31 @@ impl<D: Disk> Finder<'_, D> {
         newest: Height,
         cost_max: usize,
     ) -> Result<(), Unavailable> {
-        let keyed_above = history.shared.old_files.read().keyed_above;
+        let none_from = history.shared.old_files.read().none_from(member);
+        let none_from = none_from.filter(|_| side == Side::Messages);
         loop {
             let from = reading.next.max(history.first_to_read(Height(0)));
-            let is_keyed = side == Side::Messages
-                && (keyed_above.is_some_and(|it| it < from)
-                    || rules_5_at.is_some_and(|it| it <= from));
+            if none_from.is_some_and(|it| it <= from) {
+                reading.next = from.max(newest.next());
+                return Ok(());
+            }
+            let is_keyed = side == Side::Messages && rules_5_at.is_some_and(|it| it <= from);
             let key = if is_keyed { Key::OldFiles(member) } else { Key::Member(member) };
             reading.next = self.visit.skip_up(key, from, newest).min(newest.next()).max(from);
             if reading.next > newest {
                 return Ok(());
             }
+            // The ledger's table stands in for a lost block of rules 5, as it does for a request's own id.
+            let lost = history.shared.catalog.read().lost.get(&reading.next.0).cloned();
+            if let Some(lost) = lost.filter(|_| rules_5_at.is_some_and(|it| it < reading.next)) {
+                reading.next = Height(*lost.end()).next();
+                continue;
+            }
             let (segment, heights) = self.visit.mentions(key, reading.next)?;
             let mut end = segment.last.min(newest).next();
             for height in heights.into_iter().take_while(|it| *it <= newest) {
-                let block = self.visit.decoded(height)?;
-                self.count_steps(block.requests() + block.stored_bytes() / 128);
+                let block = self.visit.decoded_for(height, Some(&Interest::Feed(member)))?;
+                self.count_steps(block.cost() + block.stored_bytes() / 128);
                 reading.note(side, &block, member);
                 let is_first_of_rules_5 = block.block.executed.header.rules >= RulesVersion::V5
                     && rules_5_at.is_none_or(|it| height < it);
