@@ -11,6 +11,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [A hash, or a return with no claims, repeated what a connector had sent](clients/bare-hash.md) | partly fixed |
 | [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
@@ -19,13 +20,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | partly fixed |
 | [One replica's losses were noticed late](consensus/one-lossy-replica-is-noticed-late.md) | partly fixed |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
+| [A copy of an earlier release's file was paid under a new name](files/copy-of-an-old-file.md) | partly fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | partly fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | partly fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | partly fixed |
+| [A refused payment settles after a recovery, although its `since` is older](recovery/old-since-passes-a-recovery.md) | open |
 | [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
@@ -128,6 +132,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
+| [A hash, or a return with no claims, repeated what a connector had sent](clients/bare-hash.md) | partly fixed |
 | [K23: A converted logbook missed its copy after a restore](clients/converted-logbook-after-a-restore.md) | fixed |
 | [K12: Two copies of a logbook were both told of one command](clients/copies-of-a-logbook-share-a-command.md) | fixed |
 | [A gateway that is cut off reports its peers as down](clients/cut-off-gateway-reports-its-peers.md) | fixed |
@@ -366,6 +371,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A claim of rows that is past retention refuses a new file](files/claim-of-rows-past-retention.md) | fixed |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
 | [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | fixed |
+| [A copy of an earlier release's file was paid under a new name](files/copy-of-an-old-file.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | fixed |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
@@ -447,7 +453,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Three sound files were refused](files/sound-files-refused.md) | fixed |
-| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | partly fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
@@ -462,6 +468,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
+| [A large file was never paid over a thin line](files/thin-line.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
 | [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | fixed |
@@ -498,6 +505,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A follower that began to catch up with a backlog pulled the same blocks again and again](recovery/a-catch-up-pulls-the-same-blocks-again.md) | fixed |
+| [A refused acceptance settled after a restore, if its offer was below the floor](recovery/acceptance-below-the-floor.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
 | [An accused voter that had missed an epoch never came back](recovery/accused-voter-misses-an-epoch.md) | fixed |
 | [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
@@ -533,6 +541,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
+| [A refused payment settles after a recovery, although its `since` is older](recovery/old-since-passes-a-recovery.md) | open |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
 | [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | fixed |

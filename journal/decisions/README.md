@@ -12,7 +12,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A gateway in a crowd](a-gateway-in-a-crowd.md) | Lanes and the resolver give a backlog half of their time, news of a lost replica goes first to the members that used it, and the backoff holds only a margin above the value at which its queue began. |
 | [A million offers and acceptances a second](a-million-offers.md) | Feeds are read from blocks that are grouped by member, in turns and in columns. A spent budget drops the oldest filter of ids, and `since` bounds the search. |
 | [One admission layer](admission.md) | One record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused. |
-| [One instruction, several ids](aliases.md) | Each way in keeps its released id, and first claims the ids that the other ways would derive. Release 0.4.0 claims nothing, so from rules 5 on the ledger finds its texts in the details. |
+| [One instruction, several ids](aliases.md) | Each way in keeps its released id, and first claims the ids that the other ways would derive. For a sender that claims nothing the gateway searches the history, and from rules 5 on the ledger uses up a second id. |
 | [A growth is announced before it happens](announced-growth.md) | Under rules 4 the roster first lists a growth's newcomers as candidates. A voter that has stored that list answers no roll call until each candidate has said that it knows of no later epoch. |
 | [The archive and the archiver](archive.md) | One process outside the replicas executes each block again, stores it in immutable objects that are named by their hashes, and raises the floor only after reading enough copies. |
 | [The leader of a bare majority asks for the date](asking-the-date.md) | A batch of such a leader's own gateway waits until its peers have told the date, and a busy gateway among distant sites waits only for the nearest. Placement and members' choice of gateway count that round trip. |

@@ -60,6 +60,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [Review of skimmed blocks, shared receipt trees and the Python logbook's rounds](skims-and-logbook-rounds.md). Skims and excerpts held. Sending several batches for each check had brought two defects into Python's logbook: a repeated name could be both refused and paid, and a rate limit left many names unknown.
 - [A reading of the smaller limits of security](smaller-limits-of-security.md). Of seven listed limits, one did not show and one is narrowed by rules 3. The others stay.
 - [The connector under retention, and six stated limits](the-connector-under-retention.md). Eleven storms with retention paid nothing twice, and every stream matched the ledger. The guard on instructions from before a recovery has three holes and two wrong answers, and it is off altogether after an outage of over a day. Three of six stated limits ignore evidence that the product has.
+- [A check of the core under rules 5](the-core-under-rules-5.md). Eighteen recorded runs with 1,872,457 calls and 870 overlapping faults showed no lost payment, no second one and no wrong data. Aimed cases found three bugs, all of which come with rules 5. In the worst, one batch of any member has every replica rewrite a segment of its history without end.
 - [A check of the operator's tools and the disk](the-operators-tools-in-a-disaster.md). Tests on real processes found eleven faults. In eight, `recover` or `restore` gives up a payment unasked although it has the evidence, which refutes a stated limit. One stops every replica when the operator makes room on full disks. Power cuts and torn writes lost nothing.
 - [The third check of release 0.2](third-check-of-release-0-2.md). The outside check now runs the default policy under faults. [The list](../../check/promise-list.md) gains 43 promises, on returns, business days, files, changes of the voters, leaders and time.
 - [A third review of recovery](third-recovery-review.md). What `recover` tells members, retention that differs between replicas, and full disks.
