@@ -1,4 +1,4 @@
-# Verdict: fails (found)
+# Verdict: holds (found)
 """Under rules 4 a net credit is swept into a second account, and is paid out against the first. The currency is made
 prefunded, and rules 5 are activated. The member then pays the second account's balance to another, which withdraws it.
 

@@ -3,7 +3,7 @@
 //! Every payment between members changes two positions, so a position is one cache line and one block of
 //! BLAKE3. All that payments do not need is in the member's book.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_types::{
     Amount, Balance, Currency, DayPosition, LastClose, MemberId, PositionTotals, Turnover,
@@ -145,6 +145,9 @@ pub(crate) struct BookRow {
     /// Whether the operator has recorded that nothing was paid for the last close.
     #[serde(skip)]
     pub(crate) carries_over: bool,
+    /// The sum of its accounts' overdrafts, while they are pooled: see `rules/shortfalls.rs`.
+    #[serde(skip)]
+    pub(crate) pooled_overdraft: Option<i64>,
     /// The open day's payments to others that were [carried](Self::carry) out of the position's counter.
     #[serde(skip)]
     carried: Turnover,
@@ -168,9 +171,16 @@ impl BookRow {
             withdrawn: 0,
             settled: 0,
             carries_over: false,
+            pooled_overdraft: None,
             carried: Turnover::default(),
             checksum: 0,
         }
+    }
+
+    /// That of the day after this one.
+    pub(crate) fn next_day(&self, position: &PositionRow) -> Self {
+        let opening = Self::opening_at(position, Balance(self.balance(position)));
+        Self { pooled_overdraft: self.pooled_overdraft, ..opening }
     }
 
     /// What the member has paid others in the open day, less what they have paid it.
@@ -258,7 +268,7 @@ impl PartialEq for BookRow {
 }
 
 impl Row for BookRow {
-    type Key = (MemberId, Currency);
+    type Key = BookKey;
     type Index = BookIndex;
     type Leaf = [u8; 128];
 
@@ -267,7 +277,7 @@ impl Row for BookRow {
     }
 
     fn key(&self) -> Self::Key {
-        (self.member, self.currency)
+        (self.member, self.currency, self.pooled_overdraft.is_some())
     }
 
     fn leaf(&self) -> Self::Leaf {
@@ -281,6 +291,7 @@ impl Row for BookRow {
             withdrawn,
             settled,
             carries_over,
+            pooled_overdraft,
             carried,
             checksum: _,
         } = *self;
@@ -294,7 +305,8 @@ impl Row for BookRow {
                 &currency.letters()[..],
                 &carried.count.to_le_bytes(),
                 &carried.sum.to_le_bytes(),
-                &[carries_over.into()],
+                &[carries_over.into(), pooled_overdraft.is_some().into()],
+                &pooled_overdraft.unwrap_or(0).to_le_bytes(),
             ]
             .concat(),
         )
@@ -311,47 +323,59 @@ impl Row for BookRow {
     }
 
     /// Most books have the form of rules 3. Neither `issued` nor `withdrawn` is ever negative, so the complement of the
-    /// first announces carried payments, and that of the second stands for `carries_over`.
+    /// first announces carried payments, and that of the second what rules 5 have added.
     fn encode(&self, _: &Self, bytes: &mut Vec<u8>) {
-        let withdrawn = if self.carries_over { !self.withdrawn } else { self.withdrawn };
-        let row = Self { withdrawn, ..*self };
-        match self.carried.count {
-            0 => codec::encode_into(&row, bytes),
-            _ => codec::encode_into(&(Self { issued: !row.issued, ..row }, self.carried), bytes),
-        }
+        let carried = Some(self.carried).filter(|it| it.count > 0);
+        let added = Some((self.carries_over, self.pooled_overdraft)).filter(|it| *it != (false, None));
+        let issued = if carried.is_some() { !self.issued } else { self.issued };
+        let withdrawn = if added.is_some() { !self.withdrawn } else { self.withdrawn };
+        codec::encode_into(&Self { issued, withdrawn, ..*self }, bytes);
+        carried.inspect(|it| codec::encode_into(it, bytes));
+        added.inspect(|it| codec::encode_into(it, bytes));
     }
 
     fn decode<'a>(_: &Self, bytes: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
-        let (mut row, rest): (Self, _) = codec::decode_prefix(bytes)?;
+        let (mut row, mut rest): (Self, _) = codec::decode_prefix(bytes)?;
+        if row.issued < 0 {
+            row.issued = !row.issued;
+            (row.carried, rest) = codec::decode_prefix(rest)?;
+        }
         if row.withdrawn < 0 {
-            (row.withdrawn, row.carries_over) = (!row.withdrawn, true);
+            row.withdrawn = !row.withdrawn;
+            ((row.carries_over, row.pooled_overdraft), rest) = codec::decode_prefix(rest)?;
         }
-        if row.issued >= 0 {
-            return Ok((row, rest));
-        }
-        let (carried, rest) = codec::decode_prefix(rest)?;
-        Ok((Self { issued: !row.issued, carried, ..row }, rest))
+        Ok((row, rest))
     }
 }
 
+/// A book's member and currency, and whether its accounts are pooled.
+type BookKey = (MemberId, Currency, bool);
+
 /// Finds all of a member's books, and so its positions.
 #[derive(Default)]
-pub(crate) struct BookIndex(BTreeMap<MemberId, Vec<Slot>>);
+pub(crate) struct BookIndex {
+    by_member: BTreeMap<MemberId, Vec<Slot>>,
+    /// The books whose accounts are pooled, so that no payment reads its book while there are none.
+    pub(crate) pooled: BTreeSet<Slot>,
+}
 
 impl BookIndex {
     /// Their slots, rising.
     pub(crate) fn of(&self, member: MemberId) -> &[Slot] {
-        self.0.get(&member).map_or(&[], Vec::as_slice)
+        self.by_member.get(&member).map_or(&[], Vec::as_slice)
     }
 }
 
-impl Index<(MemberId, Currency)> for BookIndex {
-    fn insert(&mut self, (member, _): (MemberId, Currency), slot: Slot) {
-        self.0.entry(member).or_default().push(slot);
+impl Index<BookKey> for BookIndex {
+    fn insert(&mut self, (member, _, is_pooled): BookKey, slot: Slot) {
+        let slots = self.by_member.entry(member).or_default();
+        slots.insert(slots.partition_point(|it| *it < slot), slot);
+        self.pooled.extend(is_pooled.then_some(slot));
     }
 
-    fn remove(&mut self, (member, _): (MemberId, Currency), slot: Slot) {
-        self.0.entry(member).or_default().retain(|it| *it != slot);
+    fn remove(&mut self, (member, ..): BookKey, slot: Slot) {
+        self.by_member.entry(member).or_default().retain(|it| *it != slot);
+        self.pooled.remove(&slot);
     }
 }
 

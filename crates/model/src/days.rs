@@ -1,7 +1,7 @@
 //! Business days. Every figure is counted as it happens, and every balance is summed from the accounts.
 
 use kestrel_types::{
-    AccountId, Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, EventKind,
+    Account, AccountId, Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, EventKind,
     LastClose, LedgerEvent, MemberId, PositionTotals, Reference,
     Refusal::*,
     RulesVersion, Settlement,
@@ -97,6 +97,7 @@ impl Model {
         }
         if self.has_rules_5() {
             self.recount_retired();
+            self.review_pools(|it| it.is_pooled);
         }
         let (previous_date, from_height) = (previous.date, previous.height.next());
         let day = Day {
@@ -124,6 +125,22 @@ impl Model {
                 self.retired.insert(currency, retired.min(beyond_limits + drift));
             }
         }
+    }
+
+    /// Pools the accounts of those of these positions that are prefunded and have one beyond its overdraft, and no others.
+    pub(crate) fn review_pools(&mut self, is_among: impl Fn(&crate::Position) -> bool) {
+        for position in &mut self.positions {
+            let holder = (position.member, position.currency);
+            let mut own = self.accounts.iter().filter(|it| (it.owner, it.currency) == holder);
+            position.is_pooled = is_among(position)
+                && self.models.get(&position.currency) == Some(&Prefunded)
+                && own.any(|it| beyond_limit(it) > 0);
+        }
+    }
+
+    pub(crate) fn pooled_overdraft(&self, position: &crate::Position) -> Option<i128> {
+        let own = |it: &Account| if it.owner == position.member { it.overdraft.0.into() } else { 0 };
+        position.is_pooled.then(|| self.total(position.currency, own))
     }
 
     pub(crate) fn has_rules_5(&self) -> bool {
@@ -275,7 +292,7 @@ impl Model {
     }
 }
 
-fn beyond_limit(it: &kestrel_types::Account) -> i128 {
+fn beyond_limit(it: &Account) -> i128 {
     0.max(i128::from(it.held.0) - i128::from(it.balance.0) - i128::from(it.overdraft.0))
 }
 

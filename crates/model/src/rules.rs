@@ -123,8 +123,13 @@ impl Model {
             let held = self.held_for_others(from.owner, from.currency);
             position.net_debit + self.awaited_payout(&position) + held + amount > cap.0.into()
         });
+        let passes_pool = self.pooled_overdraft(&position).is_some_and(|overdraft| {
+            let held = self.held_for_others(from.owner, from.currency);
+            self.balance_of(from.owner, from.currency) - held - amount < -overdraft
+        });
         refuse_if([
             (unreserved(&from) - amount < -i128::from(from.overdraft.0), InsufficientFunds),
+            (self.own(sender, transfer.to).is_none() && passes_pool, InsufficientFunds),
             (self.own(sender, transfer.to).is_none() && passes_cap, DebitCapExceeded),
         ])
     }

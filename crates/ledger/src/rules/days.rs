@@ -9,7 +9,7 @@ use kestrel_types::{
 
 use super::{Rules, Verdict, require};
 use crate::{
-    position_tables::{BookRow, CARRY_EVERY_REQUESTS},
+    position_tables::CARRY_EVERY_REQUESTS,
     state::State,
 };
 
@@ -72,7 +72,7 @@ impl Rules<'_> {
         let State { positions, books, supplies, .. } = &mut *self.state;
         let positions = positions.rows().iter().zip(0..).map(|(position, slot)| {
             let day = books[slot].day(position);
-            let next = BookRow::opening_at(position, day.closing.balance);
+            let next = books[slot].next_day(position);
             if books[slot] != next {
                 *books.edit(slot) = next;
             }
@@ -85,6 +85,7 @@ impl Rules<'_> {
         self.state.clear_prefunded_positions(self.version);
         if self.version >= RulesVersion::V5 {
             self.state.recount_retired();
+            self.state.review_pools();
         }
         Some(Box::new(closed))
     }

@@ -87,7 +87,7 @@ impl State {
     /// A limit below what the account has drawn or reserved stops it paying until enough comes in.
     pub(super) fn set_overdraft(&mut self, account: AccountId, limit: Amount) -> Verdict {
         let slot = self.unclosed(account)?;
-        let AccountRow { balance, held, overdraft, .. } = self.accounts[slot];
+        let AccountRow { balance, held, overdraft, position, .. } = self.accounts[slot];
         let supply = self.supply_of(slot);
         let others = SupplyRow { credit: supply.credit - overdraft, ..*supply };
         let cut = i64::try_from(limit.0).ok().filter(|limit| *limit <= overdraft);
@@ -95,6 +95,7 @@ impl State {
         supply.credit = others.credit + limit;
         supply.retire((held - balance).min(overdraft).max(limit) - limit);
         self.accounts.edit(slot).overdraft = limit;
+        self.change_pooled_overdraft(position, limit - overdraft);
         Ok(())
     }
 

@@ -724,6 +724,29 @@ fn run_with(sweep_rows_max: u32, table: &str) {
                 ledger = genesis(parse(version), sweep_rows_max);
                 String::new()
             }
+            ["activate", version] => {
+                let rules = parse(version);
+                let activate = Admin::ActivateRules { rules, without: [].into() };
+                let mut batch = batch("0", &["release", "0"], &mut next_seqs);
+                batch.requests[0].operation = Operation::Admin(activate.into());
+                let (height, support) = (ledger.tip().height.next(), vec![Some(RulesSet::KNOWN)]);
+                ledger.execute(&[attested_block(height, Timestamp(now), &Support(support), &[batch])]);
+                ledger.finalize(height);
+                assert_eq!(ledger.tip().next_rules, rules);
+                String::new()
+            }
+            ["snapshot"] => {
+                ledger = crate::restore(&ledger.checkpoint(), 1);
+                String::new()
+            }
+            ["restore"] => {
+                ledger = ledger.refound(ClusterId::default());
+                let founding = block(ledger.tip().height.next(), Timestamp(now), &[]);
+                let id = BlockId { term: Term(0), ..founding.id };
+                ledger.execute(&[Block { id, ..founding }]);
+                ledger.finalize(id.height);
+                String::new()
+            }
             ["expiry", member, id] => {
                 let hold = ledger.final_state().hold(parse(member), parse(id));
                 hold.map_or("none".into(), |hold| (hold.expires.0 / 1000).to_string())

@@ -131,3 +131,58 @@ fn a_prefunded_close_frees_the_caps_although_the_currency_has_no_room() {
         0 issue 10 1                        => settled
     ");
 }
+
+/// Member 1's credit of 30 lies in account 10, and was paid out against account 11.
+const PAID_OUT_UNDER_RULES_4: &str = "
+    rules 4
+    0 model net                   => settled
+    1 withdraw 10 100             => settled
+    2 pay 20>11:30                => settled
+    1 pay 11>10:30                => settled
+    0 end 1970-01-01              => settled
+    0 settle 2 1970-01-01 30 20   => settled
+    0 settle 1 1970-01-01 -30 11  => settled
+    0 model prefunded             => settled
+    activate 5
+";
+
+#[test]
+fn a_credit_that_rules_4_have_paid_out_cannot_be_spent_from_a_second_account() {
+    for first_step in ["", "snapshot", "restore"] {
+        run(&format!(
+            "{PAID_OUT_UNDER_RULES_4}
+            {first_step}
+            1 pay 10>30:1                 => refused:insufficient_funds
+            1 hold 1 10>30:1 1000         => refused:insufficient_funds
+            1 withdraw 10 1               => refused:insufficient_funds
+            0 issue 10 5                  => settled
+            0 overdraft 10 7              => settled
+            snapshot
+            1 link 10>30:6 10>20:7        => refused:insufficient_funds
+            1 hold 1 10>30:6 1000         => settled
+            1 pay 10>20:7                 => refused:insufficient_funds
+            1 pay 10>20:6                 => settled
+            jump 86400000
+            0 end 1970-01-02              => settled
+            1 pay 10>20:1                 => refused:insufficient_funds
+            1 confirm 1 10>30:6           => settled
+        "
+        ));
+    }
+}
+
+#[test]
+fn accounts_are_pooled_only_until_a_close_finds_them_covered() {
+    run(&format!(
+        "{PAID_OUT_UNDER_RULES_4}
+        1 pay 10>11:30                => settled
+        jump 86400000
+        0 end 1970-01-02              => settled
+        0 overdraft 11 20             => settled
+        1 pay 11>10:20                => settled
+        0 overdraft 11 0              => settled
+        restore
+        1 pay 10>30:20                => settled
+    "
+    ));
+}

@@ -17,6 +17,8 @@ pub(super) enum Invariant {
     /// In a net currency, nobody's own money is below zero.
     ShortfallIsInTheNetDebit,
     PrefundedIsWithinOverdrafts,
+    /// A member whose account older rules left beyond its overdraft pays others no more than all its accounts have.
+    PaidOutCreditIsNotSpent,
     /// No request, close or change of model does it.
     NothingPassesACap,
     ModelChangesAfterSettlement,
@@ -37,6 +39,7 @@ pub(super) struct AccountBook {
     pub(super) balance: i128,
     /// The highest overdraft that it has had.
     granted: i128,
+    overdraft: i128,
     is_blocked: bool,
 }
 
@@ -52,6 +55,8 @@ struct PositionBook {
     closing: Option<PositionTotals>,
     /// What older rules have left it short.
     shortfall: i128,
+    /// Whether they have left one of its prefunded accounts beyond its overdraft, and no close has found that covered.
+    is_short: bool,
     exposure: i128,
 }
 
@@ -114,6 +119,8 @@ impl Books {
                 let book = self.account(account.id);
                 book.granted = book.granted.max(i128::from(account.held.0) - book.balance);
             }
+            let is_prefunded = self.models.get(&account.currency) == Some(&Prefunded);
+            self.position(holder(account.id)).is_short |= is_prefunded && is_beyond(&account);
         }
         for book in self.positions.values_mut() {
             book.shortfall = -own_money(&book.last.unwrap()).min(0);
@@ -191,6 +198,15 @@ impl Books {
             }
             other => other.payments().iter().for_each(|it| self.pay(it)),
         }
+        // A reservation was judged when it was made.
+        let payments = operation.payments().iter();
+        let payments = payments.filter(|_| !matches!(operation.inner(), Operation::Confirm(_)));
+        for payer in payments.filter(|it| holder(it.from) != holder(it.to)).map(|it| holder(it.from)) {
+            let own = self.accounts.iter().filter(|(id, _)| holder(**id) == payer);
+            let left: i128 = own.map(|(_, it)| it.balance + it.overdraft).sum();
+            let is_short = self.position(payer).is_short;
+            self.expect(PaidOutCreditIsNotSpent, !is_short || left >= 0);
+        }
     }
 
     fn pay_reserved(&mut self, reservation: &Reservation, part: Option<&Transfer>) {
@@ -228,7 +244,7 @@ impl Books {
             }
             Admin::SetOverdraft { account, limit } => {
                 let book = self.account(account);
-                book.granted = book.granted.max(limit.0.into());
+                (book.overdraft, book.granted) = (limit.0.into(), book.granted.max(limit.0.into()));
             }
             Admin::SetBlocked { account, debits, .. } => self.account(account).is_blocked = debits,
             Admin::CloseAccount { account } => self.account(account).is_blocked = true,
@@ -311,6 +327,12 @@ impl Books {
         }
         for member in state.members() {
             for position in state.member(member).unwrap().positions {
+                if has_closed {
+                    let own = state.accounts_of(member, None).unwrap();
+                    let mut own = own.filter(|it| it.currency == position.currency);
+                    self.position((member, position.currency)).is_short &=
+                        position.settlement_model == Some(Prefunded) && own.any(|it| is_beyond(&it));
+                }
                 self.check_position(member, position, has_closed);
             }
         }
@@ -334,6 +356,10 @@ impl Books {
             self.count("prefunded closes");
         }
     }
+}
+
+fn is_beyond(account: &Account) -> bool {
+    i128::from(account.held.0) - i128::from(account.balance.0) > account.overdraft.0.into()
 }
 
 fn own_money(position: &Position) -> i128 {
