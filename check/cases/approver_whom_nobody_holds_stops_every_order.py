@@ -1,8 +1,8 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """K77. An approver is registered with a public key that nobody holds, and the threshold is raised to need it.
 
 Promised (docs/signing.md): execution never leaves the operator without the approvers that the threshold needs.
-What happens: both orders settle, and no later one can. With --control the registration is sound.
+Both orders once settled, and no later one could. With --control the registration is sound.
 """
 
 import re

@@ -98,7 +98,7 @@ run("audit backup --profile offline.toml")
 
 run(numbered := f"transfer --from 101 --to 401 --amount 5 --id {uuid.uuid4()} --client 9 --seq 1", 1)
 run("transfer --from 101 --to 102 --amount 5", 1)
-run(cluster.raising_floor())
+order(cluster.raising_floor())
 cluster.cli(*numbered.split(), member=1)
 assert gained(401) == 5
 print("Everything was paid once.")

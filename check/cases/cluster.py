@@ -265,8 +265,19 @@ class Cluster:
         height = int(height or json.loads(self.cli("floor", "show", "--json", program=KESTREL)[1])["newest"])
         return f"floor raise --to {height} --give-up 0-{height - 1}"
 
+    def authorise(self, *command: object) -> tuple[int, str]:
+        """Runs a command of the operator's, and then as an order if it says that it takes one."""
+        code, said = self.cli(*command, program=KESTREL)
+        if code == 0 or "--propose FILE" not in said:
+            return code, said
+        code, said = self.cli(*command, "--propose", order := self.home / f"{uuid.uuid4()}.order", program=KESTREL)
+        assert code == 0, said
+        for key in self.dir.glob("approvers/approver-*.key"):
+            self.cli("order", "approve", order, "--key", key, program=KESTREL)
+        return self.cli("order", "submit", order, program=KESTREL)
+
     def raise_floor(self, height=None):
-        code, said = self.cli(*self.raising_floor(height).split(), program=KESTREL)
+        code, said = self.authorise(*self.raising_floor(height).split())
         assert code == 0, said
 
     def _naming_the_end(self, line, option):

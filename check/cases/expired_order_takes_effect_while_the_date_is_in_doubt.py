@@ -26,7 +26,7 @@ site.stop(*ALL)
 site.start(*ALL)
 site.await_leader()
 if IS_CONTROL:
-    site.run(f"date confirm {time.strftime('%F')}")
+    site.order(f"date confirm {time.strftime('%F')}")
 # The command checks the expiry by its own clock, which protects nobody from the holder of the key.
 code, _ = site.finish(site.spawn("order submit order --signature-lifetime-s 3600", env=then))
 site.attempt("policy show")

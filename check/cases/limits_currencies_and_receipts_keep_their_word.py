@@ -14,7 +14,7 @@ run, ask, gained = desk.run, desk.ask, desk.gained
 
 # A retired client is told what it had settled, and `retired` only of the rest.
 first = ask("transfer --from 301 --to 401 --amount 5 --client 7 --seq 1", 3)
-ask("member retire-clients 3 --first 7 --last 7")
+desk.order("member retire-clients 3 --first 7 --last 7")
 assert place(ask("transfer --from 301 --to 401 --amount 5 --client 7 --seq 1", 3)) == place(first)
 assert ask("transfer --from 301 --to 401 --amount 5 --client 7 --seq 2", 3, exits=4)["verdict"] == "retired"
 assert gained(401) == 5

@@ -1,7 +1,8 @@
-# Verdict: fails (K66)
+# Verdict: holds (K66)
+# Verdict under rules 4: fails (K66)
 """K66. On a ledger that demands two approvals, the operator's full key acts alone.
 
-It confirms a date, retires a member's clients and deletes the history. None of these can be undone.
+Until rules 5 it confirms a date, retires a member's clients and deletes the history. None of these can be undone.
 With --control it tries to issue money, which takes an order.
 """
 

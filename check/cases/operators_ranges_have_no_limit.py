@@ -1,7 +1,8 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
+# Verdict under rules 4: fails (known)
 """K78. The operator's daily key sends commands under every other number, so that each starts a range.
 
-Hoped for: a bound, since each range stays in every replica's memory. What happens: all are recorded, here five times
+Hoped for: a bound, since each range stays in every replica's memory. Before rules 5 all are recorded, here five times
 as many as a member may have. With --control a member sends payments under those numbers.
 """
 

@@ -24,7 +24,7 @@ BY_ORDER: tuple[str, ...] = (
     "set_roster",
     "set_policy",
 )
-BY_ORDER += ("set_settlement_model", "settle_net")
+BY_ORDER += ("set_settlement_model", "settle_net", "set_floor", "retire_clients")
 private_key = cache(Ed25519PrivateKey.from_private_bytes)
 
 

@@ -29,7 +29,7 @@ pub fn numbered_if_order(batch: Batch) -> Result<Batch, Invalid> {
     Ok(batch)
 }
 
-fn signature(bytes: &[u8]) -> Result<Signature, Invalid> {
+pub(crate) fn signature(bytes: &[u8]) -> Result<Signature, Invalid> {
     Signature::from_slice(bytes).map_err(|_| Invalid("a signature has 64 bytes"))
 }
 

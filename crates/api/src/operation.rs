@@ -307,6 +307,14 @@ impl From<&Admin> for pb::Admin {
                     public_key: crate::public_key_bytes(credential.public_key),
                 })
             }
+            Admin::RegisterApprover { key, hash, public_key, proof } => {
+                Command::RegisterApprover(pb::RegisterApprover {
+                    key: key.0,
+                    hash: hash.0.into(),
+                    public_key: public_key.0.0.into(),
+                    proof: proof.to_bytes().into(),
+                })
+            }
             Admin::SetPolicy { policy } => Command::SetPolicy(policy.into()),
             Admin::RevokeKey { member, key } => {
                 Command::RevokeKey(pb::RevokeKey { member: member.0, key: key.0 })
@@ -413,6 +421,13 @@ impl TryFrom<pb::Admin> for Admin {
                 member: MemberId(it.member),
                 key: KeyId(it.key),
                 credential: (&it).try_into()?,
+            },
+            Command::RegisterApprover(it) => Self::RegisterApprover {
+                key: KeyId(it.key),
+                hash: digest(&it.hash)?,
+                public_key: crate::public_key(&it.public_key)?
+                    .ok_or(Invalid("an approver needs a public key"))?,
+                proof: crate::authority::signature(&it.proof)?,
             },
             Command::SetPolicy(policy) => Self::SetPolicy { policy: policy.try_into()? },
             Command::RevokeKey(pb::RevokeKey { member, key }) => {
@@ -525,6 +540,11 @@ mod tests {
             Admin::AddKey { member, key, hash: Digest([7; 32]) },
             Admin::RevokeKey { member, key },
             Admin::RegisterKey { member, key, credential: signing.credential(Role::Daily) },
+            Admin::adding_proven(
+                Identity::FIRST_ARCHIVER,
+                signing.credential(Role::Approver),
+                signing.proof(),
+            ),
             Admin::SetPolicy { policy: Policy { requires_signatures: true, approvals: 2 } },
             Admin::OpenAccount { account, owner: member, currency },
             Admin::SetFrozen { account, frozen: true },

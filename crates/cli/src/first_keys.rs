@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kestrel_server::write_secret;
 use kestrel_types::{
     APPROVALS_MAX, Credential, Identity, KeyId, MemberId, MemberKey, Policy, Role,
@@ -86,6 +86,8 @@ impl KeyOptions {
                 member == MemberId::OPERATOR && key > READ_KEY,
                 "an approver's key must be member 0's, with an id above {READ_KEY}"
             );
+            let proven = approver.ensure_proof().and(approver.ensure_genuine());
+            proven.with_context(|| format!("approver {key}"))?;
             keys.credentials.push((approver.identity, approver.credential(Role::Approver)));
         }
         Ok(keys)

@@ -10,9 +10,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use kestrel_client::Key;
 use kestrel_server::sync_parent;
 use kestrel_types::{
-    Credential, Digest, Identity, KeyId, MemberId, MemberKey, PublicKey, Role, SigningKey,
+    Credential, Digest, Identity, KeyId, MemberId, MemberKey, PublicKey, Role, Signature,
+    SigningKey, registration_message,
 };
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -26,6 +28,10 @@ use crate::{
 
 /// The id of the key that a member is admitted with.
 pub(crate) const FIRST_KEY: KeyId = KeyId(1);
+
+/// What is wrong with a registration whose proof fails.
+pub(crate) const FALSE_PROOF: &str = "the registration is not signed by the key that it names, so it may have been \
+    mistyped or altered. Ask the key's holder for it again";
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -56,10 +62,12 @@ pub(crate) enum Command {
 }
 
 /// All that the ledger needs of a signing key, written `kestrel-registration_<member>_<id>_<hash>_<public key>`.
+/// That of an operator's key has its [proof](MemberKey::proof) before the public key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Registration {
     pub(crate) identity: Identity,
     hash: Digest,
+    pub(crate) proof: Option<Signature>,
     public_key: PublicKey,
 }
 
@@ -106,7 +114,8 @@ pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
     let Some(public_key) = public_key else {
         return show(json, &summary, format_args!("bearer key {id} of member {member}"));
     };
-    let registration = Registration { identity: key.identity, hash: key.hash(), public_key };
+    let proof = (member == MemberId::OPERATOR).then(|| prove(file, public_key)).transpose()?;
+    let registration = Registration { identity: key.identity, hash: key.hash(), proof, public_key };
     summary["public_key"] = json!(public_key.to_string());
     summary["registration"] = json!(registration.to_string());
     let text = format!(
@@ -114,6 +123,14 @@ pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
          registration  {registration}\nShow the public key to anybody, and the registration only to the operator."
     );
     show(json, &summary, text)
+}
+
+/// Has the key in this file sign its own registration.
+fn prove(file: &Path, public_key: PublicKey) -> Result<Signature> {
+    let Key { bearer, signer } = parse_key(file, TokenFile::key)?;
+    let message = registration_message(bearer.identity, bearer.hash(), public_key);
+    let proof = signer.context("it is no signing key")?.sign(&message);
+    proof.with_context(|| format!("the key in {} has not signed its registration", file.display()))
 }
 
 fn show_replica_key(key: &SigningKey, json: bool) -> Result<ExitCode> {
@@ -154,14 +171,38 @@ impl Registration {
         Credential { hash: self.hash, role, public_key: Some(self.public_key) }
     }
 
+    /// Fails if it has no proof. A threshold that needs a key which nobody holds would stop every order for good.
+    pub(crate) fn ensure_proof(self) -> Result<()> {
+        ensure!(
+            self.proof.is_some(),
+            "an approver's registration must prove that somebody holds its key. Have the approver print it again \
+             with `kestrel key show FILE` of release 0.5.0 or later"
+        );
+        Ok(())
+    }
+
+    /// Fails if it has a proof that its key has not made.
+    pub(crate) fn ensure_genuine(self) -> Result<()> {
+        let message = registration_message(self.identity, self.hash, self.public_key);
+        ensure!(self.proof.is_none_or(|it| self.public_key.has_signed(&message, &it)), FALSE_PROOF);
+        Ok(())
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let parts = Vec::from_iter(text.trim().split('_'));
-        let ["kestrel-registration", member, key, hash, public_key] = parts[..] else {
+        let ["kestrel-registration", member, key, hash, ref proof @ .., public_key] = parts[..]
+        else {
             return None;
+        };
+        let proof = match proof {
+            [] => None,
+            [proof] => Some(Signature::from_bytes(&hex::FromHex::from_hex(proof).ok()?)),
+            _ => return None,
         };
         Some(Self {
             identity: Identity { member: member.parse().ok()?, key: key.parse().ok()? },
             hash: Digest(hex::FromHex::from_hex(hash).ok()?),
+            proof,
             public_key: public_key.parse().ok().filter(|it: &PublicKey| it.checked().is_some())?,
         })
     }
@@ -169,8 +210,9 @@ impl Registration {
 
 impl fmt::Display for Registration {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { identity: Identity { member, key }, hash, public_key } = self;
-        write!(f, "kestrel-registration_{member}_{key}_{hash}_{public_key}")
+        let Self { identity: Identity { member, key }, hash, proof, public_key } = self;
+        let proof = proof.map(|it| hex::encode(it.to_bytes()) + "_").unwrap_or_default();
+        write!(f, "kestrel-registration_{member}_{key}_{hash}_{proof}{public_key}")
     }
 }
 

@@ -141,15 +141,7 @@ pub(crate) fn report_lost(keys: &[Identity], summary: &mut Value, text: &mut Str
 /// The key that this adds, if it settles.
 pub(crate) fn added_by(operation: &Operation) -> Option<(Identity, Credential)> {
     let Operation::Admin(admin) = operation.inner() else { return None };
-    match **admin {
-        Admin::AddKey { member, key, hash } => {
-            Some((Identity { member, key }, Credential::bearer(hash)))
-        }
-        Admin::RegisterKey { member, key, credential } => {
-            Some((Identity { member, key }, credential))
-        }
-        _ => None,
-    }
+    admin.added_key()
 }
 
 /// The key that this revokes, if it settles.

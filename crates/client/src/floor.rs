@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use kestrel_api::pb;
-use kestrel_types::{Admin, Answer, Digest, Height, MemberId, Operation, Outcome, Request, Seq};
+use kestrel_types::{
+    Admin, Answer, Denial, Digest, Height, MemberId, Operation, Outcome, Request, Seq,
+};
 
 use crate::{
     Client, Error,
@@ -14,6 +16,9 @@ use crate::{
 const ATTEMPTS_MAX: usize = 16;
 /// A retirement cannot be undone, so these are added to the key's client number until one is not retired.
 const CLIENT_OFFSETS: [u64; 4] = [0, 1 << 53, 1 << 63, u64::MAX << 32];
+
+const NEEDS_ARCHIVER: &str =
+    "where approvals are required, only an archiver's key or an order raises the floor";
 
 /// How much history a replica holds, and how much its settings ask the archiver to leave there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +58,8 @@ impl Client {
     /// Has every replica **delete the blocks below `height` for good**. `parent` is the hash of the header
     /// before that height, and the call is [`Error::Invalid`] if the ledger has another.
     ///
-    /// The floor only rises, so a repeat is harmless, and the call chooses its own sequence number.
+    /// The floor only rises, so a repeat is harmless, and the call chooses its own sequence number. Where approvals
+    /// are required, it takes an archiver's key.
     pub async fn set_floor(&self, height: Height, parent: Digest) -> Result<Outcome, Error> {
         let operation = Operation::Admin(Admin::SetFloor { height, parent }.into());
         for offset in CLIENT_OFFSETS {
@@ -110,6 +116,9 @@ impl Client {
                     return Ok(outcome);
                 }
                 Answer::KeyRevoked => return Err(Error::Unauthenticated("it is revoked".into())),
+                Answer::Denied(Denial::NotPermitted) if self.signs() => {
+                    return Err(Error::Forbidden(NEEDS_ARCHIVER.into()));
+                }
                 Answer::Denied(denial) => return Err(Error::Forbidden(denial.to_string().into())),
                 Answer::Retired => return Err(Error::Retired),
                 _ => {}

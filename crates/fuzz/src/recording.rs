@@ -50,7 +50,11 @@ pub(crate) fn batches() -> Vec<Batch> {
         Settlement { member: MemberId(1), currency, date, amount: Balance(5), reference };
     let administration = [
         Admin::adding(signer.identity, signer.credential(Role::Full)),
-        Admin::adding(approver.identity, approver.credential(Role::Approver)),
+        Admin::adding_proven(
+            approver.identity,
+            approver.credential(Role::Approver),
+            approver.proof(),
+        ),
         Admin::AddMember { member, name: "New Bank".into() },
         Admin::AddKey { member, key, hash: Digest([9; 32]) },
         Admin::RevokeKey { member, key },

@@ -326,7 +326,8 @@ impl Row for BookRow {
     /// first announces carried payments, and that of the second what rules 5 have added.
     fn encode(&self, _: &Self, bytes: &mut Vec<u8>) {
         let carried = Some(self.carried).filter(|it| it.count > 0);
-        let added = Some((self.carries_over, self.pooled_overdraft)).filter(|it| *it != (false, None));
+        let added =
+            Some((self.carries_over, self.pooled_overdraft)).filter(|it| *it != (false, None));
         let issued = if carried.is_some() { !self.issued } else { self.issued };
         let withdrawn = if added.is_some() { !self.withdrawn } else { self.withdrawn };
         codec::encode_into(&Self { issued, withdrawn, ..*self }, bytes);

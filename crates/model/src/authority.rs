@@ -3,7 +3,7 @@
 use kestrel_types::{
     Admin, Batch, Credential, Denial, Expiry, Identity, KeyId, MemberId, Operation, Order, Policy,
     Refusal::{self, *},
-    Role, RulesVersion,
+    Role, RulesVersion, Signature, registration_message,
 };
 
 use crate::{Model, rules::refuse_if};
@@ -81,9 +81,72 @@ impl Model {
             }
             (Role::Daily, 0) => is_routine || is_approved,
             (Role::Daily, _) => admin.is_none(),
-            (Role::Full, 0) => approvals >= threshold || !admin.is_some_and(Admin::needs_approval),
+            (Role::Full, 0) => {
+                approvals >= threshold || !admin.is_some_and(|it| self.takes_order(sender, it))
+            }
             (Role::Full, _) => true,
         }
+    }
+
+    fn takes_order(&self, sender: Identity, admin: &Admin) -> bool {
+        let is_irreversible = match *admin {
+            Admin::SetFloor { height, .. } => height.0 != 0,
+            Admin::ConfirmDate { .. } => true,
+            Admin::RetireClients { member, first, last } => {
+                let mut spans = self.retirements.iter().filter(|it| it.0 == member);
+                let is_old = spans.any(|it| (it.1..=it.2).contains(&first) && last <= it.2);
+                !(is_old || member.0 == 0 && first == last && first >> 52 == 1)
+            }
+            _ => false,
+        };
+        admin.needs_approval()
+            || self.has_rules_5() && is_irreversible && !is_archiver(sender.member, sender.key)
+    }
+
+    /// Whether the ranges of a batch that has the authority which it needs count against its key.
+    pub(crate) fn charges_key(&self, batch: &Batch) -> bool {
+        let Identity { member, key } = batch.sender();
+        let is_full =
+            self.keys.iter().any(|it| (it.0, it.1, it.2.role) == (member, key, Role::Full));
+        let approvals = batch.annex.approval.as_ref().map_or(0, |it| it.signatures.len());
+        let is_limited = match usize::from(self.globals.policy.approvals) {
+            0 => !is_full || is_archiver(member, key),
+            threshold => approvals < threshold,
+        };
+        self.has_rules_5() && member.0 == 0 && is_limited
+    }
+
+    /// Whether the key that is charged may start no range for this operation.
+    pub(crate) fn is_key_at_limit(&self, operation: &Operation) -> bool {
+        self.charged_key.is_some_and(|key| {
+            let member = MemberId(0);
+            let resigns = *operation == Operation::Admin(Admin::RevokeKey { member, key }.into());
+            self.key_ranges.get(&key) >= Some(&16_384)
+                && !(resigns && self.clone().revoke_key(member, key).is_ok())
+        })
+    }
+
+    pub(crate) fn charge_key(&mut self, ranges: i64) {
+        if let Some(count) = self.charged_key.map(|key| self.key_ranges.entry(key).or_default()) {
+            *count = count.saturating_add_signed(ranges);
+        }
+    }
+
+    /// `proof` is what an approver has signed its registration with.
+    pub(crate) fn register_key(
+        &mut self,
+        (identity, credential): (Identity, Credential),
+        proof: Option<&Signature>,
+    ) -> Result<(), Refusal> {
+        self.clone().add_key(identity.member, identity.key, credential)?;
+        let is_proven = credential.public_key.zip(proof).is_some_and(|(key, proof)| {
+            key.has_signed(&registration_message(identity, credential.hash, key), proof)
+        });
+        refuse_if([(
+            self.has_rules_5() && credential.role == Role::Approver && !is_proven,
+            InvalidKey,
+        )])?;
+        self.add_key(identity.member, identity.key, credential)
     }
 
     pub(crate) fn manage_own_keys(

@@ -1,8 +1,8 @@
 //! Business days. Every figure is counted as it happens, and every balance is summed from the accounts.
 
 use kestrel_types::{
-    Account, AccountId, Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, EventKind,
-    LastClose, LedgerEvent, MemberId, PositionTotals, Reference,
+    Account, AccountId, Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition,
+    EventKind, LastClose, LedgerEvent, MemberId, PositionTotals, Reference,
     Refusal::*,
     RulesVersion, Settlement,
     SettlementModel::{self, Net, Prefunded},
@@ -139,7 +139,8 @@ impl Model {
     }
 
     pub(crate) fn pooled_overdraft(&self, position: &crate::Position) -> Option<i128> {
-        let own = |it: &Account| if it.owner == position.member { it.overdraft.0.into() } else { 0 };
+        let own =
+            |it: &Account| if it.owner == position.member { it.overdraft.0.into() } else { 0 };
         position.is_pooled.then(|| self.total(position.currency, own))
     }
 

@@ -3,8 +3,8 @@
 use kestrel_types::{
     Account, AccountId,
     AccountStatus::{Closed, CreditsBlocked, DebitsBlocked, Frozen, Open},
-    Admin, Amount, Confirm, Credential, Currency, EventKind, HoldId, LedgerEvent, LimitsChange,
-    MemberId, MemberLimits, Operation, Reference,
+    Admin, Amount, Confirm, Credential, Currency, EventKind, HoldId, Identity, LedgerEvent,
+    LimitsChange, MemberId, MemberLimits, Operation, Reference,
     Refusal::{self, *},
     RulesVersion, Timestamp, Transfer, Withdrawal,
 };
@@ -250,7 +250,10 @@ impl Model {
                 self.add_key(member, key, Credential::bearer(hash))?
             }
             Admin::RegisterKey { member, key, credential } => {
-                self.add_key(member, key, credential)?
+                self.register_key((Identity { member, key }, credential), None)?
+            }
+            Admin::RegisterApprover { ref proof, .. } => {
+                self.register_key(admin.added_key().expect("it adds one"), Some(proof))?
             }
             Admin::RevokeKey { member, key } => self.revoke_key(member, key)?,
             Admin::SetPolicy { policy } => self.set_policy(policy)?,
@@ -390,7 +393,11 @@ impl Model {
             touching.iter().rev().for_each(|span| remove(&mut self.retirements, span));
             self.retirements.push((member, lowest, highest));
         }
-        theirs.iter().take(self.sweep_rows_max()).for_each(|range| remove(&mut self.ranges, range));
+        theirs.truncate(self.sweep_rows_max());
+        theirs.iter().for_each(|range| remove(&mut self.ranges, range));
+        for count in self.key_ranges.values_mut().filter(|_| member.0 == 0) {
+            *count = count.saturating_sub(theirs.len() as u64);
+        }
         Ok(())
     }
 

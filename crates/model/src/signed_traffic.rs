@@ -2,8 +2,8 @@
 
 use kestrel_types::{
     AccountId, Admin, Amount, Annex, Approval, Batch, ClientId, ClusterId, Credential, Digest,
-    Expiry, Identity, KeyId, MemberId, MemberKey, Operation, Order, Policy, PublicKey, Request,
-    Role, Seq, TimelineId, Transfer, codec,
+    Expiry, Height, Identity, KeyId, MemberId, MemberKey, ORDER_CLIENTS, Operation, Order, Policy,
+    PublicKey, Request, Role, Seq, TimelineId, Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -27,9 +27,21 @@ fn register(member: MemberId, id: u32, role: Role) -> Admin {
     Admin::adding(key.identity, key.credential(role))
 }
 
+/// Only rules 5 read it.
+fn register_approver(id: u32, prover: u32) -> Admin {
+    let key = signing_key(OPERATOR, id);
+    Admin::adding_proven(
+        key.identity,
+        key.credential(Role::Approver),
+        signing_key(OPERATOR, prover).proof(),
+    )
+}
+
 pub(crate) struct SignedTraffic {
     random: ChaCha8Rng,
     pub(crate) cluster: ClusterId,
+    /// Whether approvers may come with their proofs.
+    pub(crate) has_proofs: bool,
     /// The last number of each member, far above those of the other traffic.
     seqs: [u64; 2],
 }
@@ -37,7 +49,7 @@ pub(crate) struct SignedTraffic {
 impl SignedTraffic {
     pub(crate) fn new(seed: u64) -> Self {
         let random = ChaCha8Rng::seed_from_u64(!seed);
-        Self { random, cluster: ClusterId::default(), seqs: [1 << 40; 2] }
+        Self { random, cluster: ClusterId::default(), has_proofs: true, seqs: [1 << 40; 2] }
     }
 
     /// Mostly nothing. A run may require signatures, and ends by allowing bearer keys again.
@@ -47,8 +59,11 @@ impl SignedTraffic {
         }
         let lasting =
             [register(OPERATOR, FULL, Role::Full), register(MemberId(1), FULL, Role::Full)];
-        let lasting =
-            lasting.into_iter().chain(APPROVERS.map(|id| register(OPERATOR, id, Role::Approver)));
+        let approvers = APPROVERS.map(|id| match self.has_proofs {
+            true => register_approver(id, id),
+            false => register(OPERATOR, id, Role::Approver),
+        });
+        let lasting = lasting.into_iter().chain(approvers);
         let mut batches = vec![self.batch(OPERATOR, BEARER, lasting.map(command).collect())];
         let (requires_signatures, approvals) =
             (self.random.random_bool(0.8), self.pick(&[0, 1, 2, 9]));
@@ -101,6 +116,9 @@ impl SignedTraffic {
         let (member, key) =
             (self.pick(&[sender, sender, sender, OPERATOR, MemberId(1)]), KeyId(id));
         command(match self.random.random_range(0..10) {
+            0 if self.has_proofs && member == OPERATOR => {
+                register_approver(id, self.pick(&[id, id, FULL]))
+            }
             0..3 => register(member, id, self.pick(&Role::ALL)),
             3 => {
                 let taken = signing_key(OPERATOR, APPROVERS[0]).public_key();
@@ -111,7 +129,18 @@ impl SignedTraffic {
             }
             4 => Admin::RevokeKey { member, key },
             5 => Admin::Issue { account: AccountId(1), amount: Amount(5) },
-            6 => Admin::SetFrozen { account: AccountId(1), frozen: false },
+            6 => match id {
+                13 => Admin::ConfirmDate { date: Timestamp(0) },
+                14 => Admin::SetFloor {
+                    height: Height(self.pick(&[0, u64::MAX])),
+                    parent: Digest::default(),
+                },
+                15 | 16 => {
+                    let first = ORDER_CLIENTS.start - self.pick(&[0, 1]);
+                    Admin::RetireClients { member, first, last: ORDER_CLIENTS.start }
+                }
+                _ => Admin::SetFrozen { account: AccountId(1), frozen: false },
+            },
             _ => {
                 let from = AccountId(4 + sender.0);
                 return Operation::Transfer(Transfer::new(from, AccountId(2), Amount(1)));

@@ -121,6 +121,11 @@ impl Traffic {
         self.signed.cluster = cluster;
     }
 
+    /// Names the ledger's first rules, if they are not the newest.
+    pub fn set_rules(&mut self, rules: RulesVersion) {
+        self.signed.has_proofs = rules >= RulesVersion::V5;
+    }
+
     /// Few members, little money, and limits low enough to reach.
     pub fn genesis(&mut self) -> Genesis {
         let members = (0..MEMBERS).map(MemberId).map(|id| GenesisMember {

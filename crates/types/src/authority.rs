@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     Admin, Batch, Digest, Effect, Executed, Identity, KeyId, MemberId, MemberKey, Operation,
-    ReplicaId, Signature, SignedMessage, VerifyingKey,
+    ReplicaId, Signature, SignedMessage, VerifyingKey, registration_message,
 };
 
 /// The most signatures on one order, and so the highest threshold.
@@ -243,6 +243,22 @@ impl Admin {
         }
     }
 
+    /// Whether rules 5 demand approvers for it too, because it cannot be undone.
+    ///
+    /// They demand none of an archiver's key, nor for freeing the ranges of clients that are all retired.
+    pub fn is_irreversible(&self) -> bool {
+        match *self {
+            // An archiver's mark or report has a floor of zero, which is always refused.
+            Self::SetFloor { height, .. } => height.0 > 0,
+            Self::ConfirmDate { .. } => true,
+            // An order must be easier to withdraw than to give, and can be proposed anew.
+            Self::RetireClients { member, first, last } => {
+                !(member == MemberId::OPERATOR && first == last && ORDER_CLIENTS.contains(&first))
+            }
+            _ => false,
+        }
+    }
+
     /// Whether it retires a span that reaches into [`ORDER_CLIENTS`]. A single number only withdraws one order.
     pub fn bars_orders(&self) -> bool {
         matches!(*self, Self::RetireClients { member: MemberId::OPERATOR, first, last }
@@ -258,6 +274,32 @@ impl Admin {
         }
     }
 
+    /// The same under rules 5, which take an approver only with the key's [proof](MemberKey::proof).
+    pub fn adding_proven(
+        identity: Identity,
+        credential: Credential,
+        proof: Option<Signature>,
+    ) -> Self {
+        match (credential, proof) {
+            (
+                Credential { hash, role: Role::Approver, public_key: Some(public_key) },
+                Some(proof),
+            ) if identity.member == MemberId::OPERATOR => {
+                Self::RegisterApprover { key: identity.key, hash, public_key, proof }
+            }
+            _ => Self::adding(identity, credential),
+        }
+    }
+
+    /// Whether it has a proof that the key which it adds has not made.
+    pub fn has_false_proof(&self) -> bool {
+        let Self::RegisterApprover { key, hash, public_key, ref proof } = *self else {
+            return false;
+        };
+        let identity = Identity { member: MemberId::OPERATOR, key };
+        !public_key.has_signed(&registration_message(identity, hash, public_key), proof)
+    }
+
     /// The key that it adds, if it adds one.
     pub fn added_key(&self) -> Option<(Identity, Credential)> {
         match *self {
@@ -266,6 +308,11 @@ impl Admin {
             }
             Self::RegisterKey { member, key, credential } => {
                 Some((Identity { member, key }, credential))
+            }
+            Self::RegisterApprover { key, hash, public_key, .. } => {
+                let credential =
+                    Credential { hash, role: Role::Approver, public_key: Some(public_key) };
+                Some((Identity { member: MemberId::OPERATOR, key }, credential))
             }
             _ => None,
         }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountId, Amount, Annex, Bic, BusinessDate, ClientId, Credential, Currency, Detailed, Details,
     Digest, Height, HoldId, Identified, InCurrency, KeyId, LimitsChange, MemberId, Notice,
-    PaymentId, Policy, PresenceChange, Reason, ReplicaId, Return, Roster, RulesVersion, Seq,
-    Settlement, SettlementModel, TimelineId, Timestamp, Until,
+    PaymentId, Policy, PresenceChange, PublicKey, Reason, ReplicaId, Return, Roster, RulesVersion,
+    Seq, Settlement, SettlementModel, Signature, TimelineId, Timestamp, Until,
 };
 
 /// The most requests in one batch.
@@ -208,6 +208,9 @@ pub enum Admin {
     SetBic { member: MemberId, bic: Option<Bic>, account: Option<AccountId> },
     /// Changes which payments a member refuses. The member may send this for itself.
     SetPresence { member: MemberId, change: PresenceChange },
+    /// Gives the operator an approver's key, which has signed its [registration](crate::registration_message). From
+    /// rules 5 on nothing else adds one, since a threshold that needs a key which nobody holds stops every order.
+    RegisterApprover { key: KeyId, hash: Digest, public_key: PublicKey, proof: Signature },
 }
 
 impl Batch {
@@ -231,7 +234,8 @@ impl Batch {
 
     /// Whether it must wait while the date is in doubt. Only a query need not, or a batch of the
     /// operator's that moves no money and closes no day, since that would stand in a statement under a wrong date.
-    /// An approved order waits too, since only the date shows whether it has expired.
+    /// An approved order waits too, since only the date shows whether it has expired, unless it just confirms the date.
+    /// Such an order counts only while the clocks are within a day of the date that it names.
     #[inline]
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match request.operation.inner() {
@@ -242,8 +246,9 @@ impl Batch {
             Operation::Withdraw(_) | Operation::Accept { .. } => true,
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
+        let confirms_date = |request: &Request| matches!(&request.operation, Operation::Admin(it) if matches!(**it, Admin::ConfirmDate { .. }));
         self.client.member != MemberId::OPERATOR && self.annex.query.is_none()
-            || self.annex.approval.is_some()
+            || self.annex.approval.is_some() && !self.requests.iter().all(confirms_date)
             || self.requests.iter().any(moves_money)
     }
 }
@@ -329,6 +334,7 @@ impl Admin {
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
             Self::SetSettlementModel { .. } | Self::SettleNet { .. } => RulesVersion::V4,
             Self::SetBic { .. } | Self::SetPresence { .. } => RulesVersion::V4,
+            Self::RegisterApprover { .. } => RulesVersion::V5,
         }
     }
 }

@@ -145,7 +145,7 @@ refusals! {
     FloorTooHigh "floor_too_high" None, "That height is above the request's own block.";
     RosterOutdated "roster_outdated" None, "The roster in force is not the one that this one replaces.";
     InvalidRoster "invalid_roster" None, "A roster must keep the epoch and its voters, or begin the next epoch with 1, 3, 5 or 7 voters of distinct keys.";
-    InvalidKey "invalid_key" None, "The public key is weak or is already the operator's, or the role does not suit the key.";
+    InvalidKey "invalid_key" None, "The public key is weak or is already the operator's, or the role does not suit the key, or an approver's registration is not signed by its key.";
     TooManyKeys "too_many_keys" None, "The member has 32 keys in force, or the id is in another thousand than that of the key which signed.";
     InvalidPolicy "invalid_policy" None, "The operator's keys could not meet that policy, or the batch is not signed.";
     InvalidOffer "invalid_offer" None, "An offer needs a payment id.";

@@ -21,7 +21,7 @@ use sha2::{Digest as _, Sha256, digest::Update};
 
 use crate::{
     Batch, BatchSignature, ClientId, ClusterId, Digest, Expiry, Identity, KeyId, MemberId,
-    MemberKey, Operation, Request, Seq, Signature, TimelineId, Transfer, leaf::Message,
+    MemberKey, Operation, PublicKey, Request, Seq, Signature, TimelineId, Transfer, leaf::Message,
     merkle::Node,
 };
 
@@ -30,6 +30,7 @@ pub(crate) const GROUP_LEAVES: usize = 32;
 
 pub(crate) const BATCH_PREFIX: &[u8; 15] = b"kestrel batch 1";
 const ORDER_PREFIX: &[u8; 15] = b"kestrel order 1";
+const PROOF_PREFIX: &[u8; 15] = b"kestrel proof 1";
 
 /// What Ed25519 signs: a prefix and a hash.
 pub type SignedMessage = [u8; 47];
@@ -254,7 +255,26 @@ impl<'a> Order<'a> {
     }
 }
 
+/// What a new key signs, to show that somebody holds it. It names no cluster, since `init` takes approvers too.
+pub fn registration_message(
+    identity: Identity,
+    hash: Digest,
+    public_key: PublicKey,
+) -> SignedMessage {
+    let numbers = [identity.member.0, identity.key.0.into()].map(u64::to_le_bytes);
+    prefixed(
+        PROOF_PREFIX,
+        hashed(|to| write(to, 7, [numbers.as_flattened(), &hash.0, &public_key.0.0])),
+    )
+}
+
 impl MemberKey {
+    /// Its signature on its own [registration](registration_message), if it is a signing key.
+    pub fn proof(&self) -> Option<Signature> {
+        let message = registration_message(self.identity, self.hash(), self.public_key()?);
+        Some(self.signer.as_ref()?.sign(&message))
+    }
+
     /// What it signs for requests that it sends as one batch.
     pub fn message(&self, order: Order<'_>) -> SignedMessage {
         order.message_for(BATCH_PREFIX, self.identity, self.hash())

@@ -16,10 +16,11 @@ use kestrel_types::{
 
 use super::{
     number::{Numbering, Submitted},
+    proposal::rules,
     session::{Connection, Session, read_key},
 };
 use crate::{
-    key::{FIRST_KEY, Registration, new_key, write_key},
+    key::{FALSE_PROOF, FIRST_KEY, Registration, new_key, write_key},
     layout::create_private_dir,
 };
 
@@ -132,7 +133,8 @@ pub(super) async fn add_key(
     let identity = next_identity(member, highest, is_archiver)?;
     let mark = numbering.given().map(|it| mark_text(&timeline, (it.client, it.seq)));
     let key = out.read_or_make(session, connection, mark, identity)?;
-    let added = submit_addition(session, numbering, &operation(key.addition(out.role))).await?;
+    let add = fit_to_rules(session, key.addition(out.role)).await?;
+    let added = submit_addition(session, numbering, &operation(add)).await?;
     if out.out.is_none() && added.result.is_err() {
         // Without the mark, a repeat only has to name the file.
         _ = fs::write(
@@ -142,6 +144,16 @@ pub(super) async fn add_key(
     }
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())
+}
+
+/// Older rules take no proof with an approver's key, so it is checked here and left out.
+pub(super) async fn fit_to_rules(session: &Session, add: Admin) -> Result<Admin> {
+    if !matches!(add, Admin::RegisterApprover { .. }) || rules(session).await? >= add.since() {
+        return Ok(add);
+    }
+    ensure!(!add.has_false_proof(), FALSE_PROOF);
+    let (identity, credential) = add.added_key().expect("it adds an approver");
+    Ok(Admin::adding(identity, credential))
 }
 
 async fn submit_addition(
@@ -191,7 +203,13 @@ impl KeyFile {
         let Some(given) = self.registration else { return Ok(None) };
         ensure!(given.identity.member == member, "the registration is another member's");
         ensure!(given.identity.is_archiver() == is_archiver, ARCHIVER_IDS);
-        Ok(Some(Admin::adding(given.identity, given.credential(self.role))))
+        // An approver's proof goes with the command, for the ledger to judge.
+        if (member, self.role) == (MemberId::OPERATOR, Role::Approver) {
+            given.ensure_proof()?;
+        } else {
+            given.ensure_genuine()?;
+        }
+        Ok(Some(Admin::adding_proven(given.identity, given.credential(self.role), given.proof)))
     }
 
     /// Makes a key, and returns the command that adds it with the field that names its file.
@@ -305,7 +323,7 @@ impl StoredKey {
     }
 
     fn addition(&self, role: Role) -> Admin {
-        Admin::adding(self.key.identity, self.key.credential(role))
+        Admin::adding_proven(self.key.identity, self.key.credential(role), self.key.proof())
     }
 
     /// Deletes a new key that will never be in force, or else returns the field that names its file.

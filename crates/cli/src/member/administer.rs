@@ -9,7 +9,9 @@ use kestrel_client::{Freshness, Member};
 use kestrel_types::{AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId};
 
 use super::{
-    add_key::{KeyFile, add_key, give_first_key, highest_key, next_identity, operation},
+    add_key::{
+        KeyFile, add_key, fit_to_rules, give_first_key, highest_key, next_identity, operation,
+    },
     describe::describe_position,
     limits,
     list::{self, Whose},
@@ -219,11 +221,13 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
         MemberCommand::Keys(KeyCommand::Add { member, archiver, out }) => {
             ensure!(!archiver || member == MemberId::OPERATOR, "only member 0 has archiver keys");
             if let Some(add) = out.registered(member, archiver)? {
+                let add = fit_to_rules(&session, add).await?;
                 return proposal.or_submit(&session, &numbering, add).await;
             } else if proposal.is_wanted() {
                 let highest = highest_key(&session, member, archiver).await?;
                 let identity = next_identity(member, highest, archiver)?;
                 let (add, file) = out.make_for_order(&session, &connection, identity)?;
+                let add = fit_to_rules(&session, add).await?;
                 return proposal.write(&session, vec![add], file.as_slice()).await;
             }
             Proposal::ensure_needless_or_sent(&session, &numbering).await?;
@@ -236,8 +240,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             Admin::SetDebitCap { member, currency, cap: limit }
         }
         MemberCommand::Limits(command) => {
-            ensure!(!proposal.is_wanted(), "this command needs no order, so leave out --propose");
-            return limits::run(command, &session, &numbering).await;
+            return limits::run(command, &session, &proposal, &numbering).await;
         }
     };
     proposal.or_submit(&session, &numbering, admin).await

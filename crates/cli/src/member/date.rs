@@ -5,12 +5,13 @@ use std::{process::ExitCode, time::Duration};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kestrel_api::{json::encode, pb};
-use kestrel_types::{Admin, DATE_JUMP_MAX, DateStatus, MemberId, Operation, Timestamp};
+use kestrel_types::{Admin, DATE_JUMP_MAX, DateStatus, MemberId, Timestamp};
 
 use super::{
     describe::time,
     history::parse_time,
     number::Numbering,
+    proposal::Proposal,
     session::{Connection, Session},
 };
 
@@ -18,6 +19,8 @@ use super::{
 pub(crate) struct Args {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    proposal: Proposal,
     #[command(flatten)]
     numbering: Numbering,
     #[command(flatten)]
@@ -45,8 +48,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         Err(error) => return args.numbering.give_up(&session, error),
     };
     check_against_clocks(date, status).context("nothing was sent")?;
-    let confirm = Operation::Admin(Admin::ConfirmDate { date }.into());
-    args.numbering.submit(&session, confirm).await?.report(&session, &[])
+    args.proposal.or_submit(&session, &args.numbering, Admin::ConfirmDate { date }).await
 }
 
 /// A day stands for its noon in UTC, which is within a day of nearly all of it in any time zone.

@@ -17,7 +17,7 @@ use super::{
     describe::time,
     list::Whose,
     number::Numbering,
-    proposal::Proposal,
+    proposal::{Proposal, rules},
     session::{Connection, FIRST_MEMBER, Session},
 };
 use crate::output::show;
@@ -151,10 +151,6 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         }
     };
     args.proposal.or_submit(&session, &args.numbering, admin).await
-}
-
-async fn rules(session: &Session) -> Result<RulesVersion> {
-    Ok(session.wait("the newest header", session.client.header(None)).await?.0.next_rules)
 }
 
 /// The command that suits the currency's settlement model.

@@ -3,12 +3,15 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::Subcommand;
+use clap::{Subcommand, builder::Resettable};
 use kestrel_client::{Error, Retention};
-use kestrel_types::{Height, MemberId, Outcome, Refusal};
+use kestrel_types::{Admin, Digest, Height, MemberId, Outcome, Refusal};
 use serde_json::json;
 
-use super::session::{Connection, Session};
+use super::{
+    proposal::Proposal,
+    session::{Connection, Session},
+};
 use crate::{
     backup::holding::{Blocks, give_up_options, require_held},
     output::{digits, note},
@@ -16,9 +19,13 @@ use crate::{
 };
 
 #[derive(clap::Args)]
+// The command chooses its own number, so it lacks the options with which an order conflicts.
+#[command(mut_arg("propose", |it| it.conflicts_with(Resettable::Reset)))]
 pub(crate) struct Args {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    proposal: Proposal,
     #[command(flatten)]
     connection: Connection,
 }
@@ -74,11 +81,29 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
                 to.previous(),
                 give_up_options(&needed)
             );
-            raise(&session, &args.connection, to, needed, kept_in).await?;
+            let set = |parent| Admin::SetFloor { height: to, parent };
+            if !args.proposal.is_wanted()
+                && Proposal::is_due_under_rules_5(&session, &set(Digest::default())).await
+            {
+                Proposal::ensure_needless(&session).await?;
+            }
+            match verify(&session, &args.connection, to, needed, kept_in).await? {
+                Some(parent) if args.proposal.is_wanted() => {
+                    return args.proposal.write(&session, vec![set(parent)], &[]).await;
+                }
+                Some(parent) => raise(&session, to, parent).await?,
+                None => ensure!(
+                    !args.proposal.is_wanted(),
+                    "no order was written: the floor has passed {to}"
+                ),
+            }
             session.show(
                 &json!({ "floor": digits(to) }),
                 format!("the replicas now retain the blocks from {to} on"),
             )
+        }
+        Command::Raise { .. } if args.proposal.is_wanted() => {
+            bail!("no order was written: the floor is at {floor} already")
         }
         Command::Raise { .. } | Command::Show => session.show(
             &json!({
@@ -94,15 +119,17 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
 }
 
-async fn raise(
+/// Checks that the blocks which are `needed` are held. Returns the hash of the header before `to`, unless the floor has
+/// passed that.
+async fn verify(
     session: &Session,
     connection: &Connection,
     to: Height,
     needed: Vec<Blocks>,
     kept_in: Vec<PathBuf>,
-) -> Result<()> {
+) -> Result<Option<Digest>> {
     let (header, _) = match session.wait("that header", session.client.header(Some(to))).await {
-        Err(Error::TooOld) => return Ok(()),
+        Err(Error::TooOld) => return Ok(None),
         found => found.with_context(|| format!("cannot read block {to}, which must be kept"))?,
     };
     if !needed.is_empty() {
@@ -127,7 +154,11 @@ async fn raise(
              before a recovery"
         );
     }
-    match session.wait("the answer", session.client.set_floor(to, header.parent)).await? {
+    Ok(Some(header.parent))
+}
+
+async fn raise(session: &Session, to: Height, parent: Digest) -> Result<()> {
+    match session.wait("the answer", session.client.set_floor(to, parent)).await? {
         Outcome::Settled | Outcome::Refused(Refusal::FloorNotHigher) => Ok(()),
         Outcome::Refused(refusal) => bail!("{}", refusal.explanation()),
     }

@@ -2,9 +2,9 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use kestrel_client::{Decision, Member};
+use kestrel_client::{Decision, Error, Member};
 use kestrel_types::{
     Admin, LATE_CLIENT, LimitsChange, MemberId, MemberLimits, NAMES_CLIENT, Operation, Outcome,
     Refusal, Timestamp,
@@ -13,6 +13,7 @@ use kestrel_types::{
 use super::{
     history::parse_time,
     number::{Numbering, Submitted},
+    proposal::{Proposal, how_to_order, operator},
     session::Session,
 };
 use crate::limits::LimitOptions;
@@ -56,8 +57,13 @@ pub(super) enum Command {
 pub(super) async fn run(
     command: Command,
     session: &Session,
+    proposal: &Proposal,
     numbering: &Numbering,
 ) -> Result<ExitCode> {
+    ensure!(
+        !proposal.is_wanted() || matches!(command, Command::RetireClients { .. }),
+        "this command needs no order, so leave out --propose"
+    );
     let set_suspended =
         |suspended| LimitsChange { suspended: Some(suspended), ..Default::default() };
     let (member, change) = match command {
@@ -81,7 +87,7 @@ pub(super) async fn run(
             }
             let retire = |(first, last)| Admin::RetireClients { member, first, last };
             let commands = spans(first, last, keep).into_iter().map(retire).collect();
-            return sweep(session, numbering, commands, Refusal::AlreadyRetired).await;
+            return retire_clients(session, proposal, numbering, commands).await;
         }
         Command::ReleaseHolds { member, lasting_until } => {
             let lasting_until = lasting_until.unwrap_or_default();
@@ -94,6 +100,30 @@ pub(super) async fn run(
     numbering.submit(session, set).await?.report(session, &[])
 }
 
+/// Only the ledger knows whether an order has retired these clients, so that any full key may free their ranges.
+async fn retire_clients(
+    session: &Session,
+    proposal: &Proposal,
+    numbering: &Numbering,
+    commands: Vec<Admin>,
+) -> Result<ExitCode> {
+    let first = commands.first().cloned().context("that span holds no client to retire")?;
+    if proposal.is_wanted() {
+        let note = "an order frees only the first ranges of each span. Once it has settled, run this command \
+                    without --propose to free the rest";
+        return proposal.write(session, commands, &[("note", note.into())]).await;
+    }
+    let swept = sweep(session, numbering, commands, Refusal::AlreadyRetired).await;
+    if swept.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(Error::Forbidden(_))))
+        && session.client.identity().member == MemberId::OPERATOR
+        && Proposal::is_due_under_rules_5(session, &first).await
+        && let Ok(needed @ 1..) = operator(session).await.map(|it| it.policy.approvals)
+    {
+        bail!("no further client was retired: {}", how_to_order(needed));
+    }
+    swept
+}
+
 /// Sends each command until it is refused with `done`, since one request frees only so many rows.
 /// Reports the first that settled, or else the first refusal, or whatever went wrong.
 async fn sweep(
@@ -103,7 +133,7 @@ async fn sweep(
     done: Refusal,
 ) -> Result<ExitCode> {
     let mut operations = commands.into_iter().map(|admin| Operation::Admin(admin.into()));
-    let mut operation = operations.next().context("that span holds no client to retire")?;
+    let mut operation = operations.next().expect("there is a command");
     let first = numbering.submit(session, operation.clone()).await?;
     let (mut result, mut settled) = (first.result.clone(), None);
     for step in 1.. {

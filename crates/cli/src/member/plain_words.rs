@@ -6,10 +6,15 @@ use kestrel_types::{
     Settlement, SettlementModel,
 };
 
+use super::describe::time;
+use crate::key::FALSE_PROOF;
+
 /// What a command does.
 pub(super) fn command(admin: &Admin) -> String {
     if let Some((identity, credential)) = admin.added_key() {
-        return added_key(identity, credential);
+        let warning = format!(" THE LEDGER WILL REFUSE THIS: {FALSE_PROOF}.");
+        return added_key(identity, credential)
+            + if admin.has_false_proof() { &warning } else { "" };
     }
     match *admin {
         Admin::Issue { account, amount } => {
@@ -58,6 +63,18 @@ pub(super) fn command(admin: &Admin) -> String {
         Admin::SetBic { member, bic: Some(bic), account } => {
             let to = account.map_or("it".into(), |id| format!("its account {id}"));
             format!("List member {member} as {bic}. Banks will send that BIC's payments to {to}.")
+        }
+        Admin::SetFloor { height, parent } if height.0 > 0 => format!(
+            "DELETE every block below {height} from the replicas, with its receipts and statements. Make sure that \
+             a backup or an archive holds them, or that they are given up. The last has the hash {parent}."
+        ),
+        Admin::ConfirmDate { date } => format!(
+            "Confirm that it is within a day of {}. Check that against a source which the replicas do not use: the \
+             ledger's date may JUMP there, and never goes back.",
+            time(date)
+        ),
+        Admin::RetireClients { member, first, last } => {
+            format!("BAR the clients {first} to {last} of {} for ever.", party(member))
         }
         Admin::SetRoster { roster: ref new } => roster(new),
         // JSON leaves some characters as they are that a terminal would act on.

@@ -5,7 +5,8 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Result, ensure};
 use kestrel_client::{Error, Freshness, Member};
 use kestrel_types::{
-    Admin, Approval, Identity, MemberId, ORDER_CLIENTS, Operation, PaymentId, Place, Request, Seq,
+    Admin, Approval, Identity, MemberId, ORDER_CLIENTS, Operation, PaymentId, Place, Request,
+    RulesVersion, Seq,
 };
 use serde_json::json;
 
@@ -53,6 +54,19 @@ pub(super) async fn operator(session: &Session) -> Result<Member, Error> {
     Ok(session.wait("the policy", operator).await?.value)
 }
 
+/// What to do about a command that takes so many approvals.
+pub(super) fn how_to_order(needed: u8) -> String {
+    format!(
+        "this takes {needed} approvals. Run it with --propose FILE, have each approver run \
+         `kestrel order approve FILE --key KEY`, and then run `kestrel order submit FILE`"
+    )
+}
+
+/// The rules of the next block.
+pub(super) async fn rules(session: &Session) -> Result<RulesVersion> {
+    Ok(session.wait("the newest header", session.client.header(None)).await?.0.next_rules)
+}
+
 impl Proposal {
     pub(super) fn is_wanted(&self) -> bool {
         self.propose.is_some()
@@ -88,7 +102,9 @@ impl Proposal {
                     more,
                 )
                 .await;
-        } else if admin.needs_approval() && admin != (Admin::RevokeKey { member, key }) {
+        } else if admin.needs_approval() && admin != (Admin::RevokeKey { member, key })
+            || Self::is_due_under_rules_5(session, &admin).await
+        {
             Self::ensure_needless_or_sent(session, numbering).await?;
         }
         ensure!(
@@ -113,6 +129,15 @@ impl Proposal {
         submitted.report(session, more)
     }
 
+    /// Whether the command cannot be undone, and the ledger is known to have the rules that take it only as an order
+    /// where approvals are required.
+    pub(super) async fn is_due_under_rules_5(session: &Session, admin: &Admin) -> bool {
+        admin.is_irreversible()
+            && session.client.signs()
+            && !session.client.identity().is_archiver()
+            && rules(session).await.is_ok_and(|it| it >= RulesVersion::V5)
+    }
+
     /// As [`Self::ensure_needless`], unless an earlier run may have been recorded before approvals were needed.
     pub(super) async fn ensure_needless_or_sent(
         session: &Session,
@@ -133,11 +158,7 @@ impl Proposal {
     pub(super) async fn ensure_needless(session: &Session) -> Result<()> {
         if session.client.signs() && session.client.identity().member == MemberId::OPERATOR {
             let needed = operator(session).await.map_or(0, |it| it.policy.approvals);
-            ensure!(
-                needed == 0,
-                "nothing was sent: this takes {needed} approvals. Run it with --propose FILE, have each \
-                 approver run `kestrel order approve FILE --key KEY`, and then run `kestrel order submit FILE`"
-            );
+            ensure!(needed == 0, "nothing was sent: {}", how_to_order(needed));
         }
         Ok(())
     }

@@ -18,7 +18,8 @@ use self::plan::Plan;
 pub(super) use self::{holders::Holders, plan::Leeway};
 use super::{
     newcomer::{Newcomer, unused_key},
-    roster_order::{Current, RosterOptions, Wanted, entry_json, fetch, rules},
+    proposal::rules,
+    roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},
     session::Session,
 };
 use crate::output::digits;

@@ -8,7 +8,7 @@ use kestrel_api::handover;
 use kestrel_api::{json::encode, pb};
 use kestrel_client::{Error, Profile, ReplicaProfile};
 use kestrel_server::HANDOVERS_FILE;
-use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster, RulesVersion};
+use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster};
 use serde_json::{Value, json};
 
 use super::{
@@ -189,11 +189,6 @@ pub(super) async fn fetch(session: &Session) -> Result<(Profile, Roster)> {
     let roster = session.wait("the roster", session.client.next_roster()).await?;
     session.wait("the handovers", session.client.keys_through(roster.epoch)).await?;
     Ok((session.client.profile(), roster))
-}
-
-/// The rules in force.
-pub(super) async fn rules(session: &Session) -> Result<RulesVersion> {
-    Ok(session.wait("the newest header", session.client.header(None)).await?.0.next_rules)
 }
 
 /// Gives the profile those of the roster's observers that serve members. Released voters do not.

@@ -45,6 +45,7 @@ cases! {
     ]
     V2: [CloseDay { .. }, RecordSettlement { .. }, SetOfferLimit { .. }, IssueWithReference { .. }, SetBlocked { .. }, SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
     V4: [SetSettlementModel { .. }, SettleNet { .. }, SetBic { .. }, SetPresence { .. }]
+    V5: [RegisterApprover { .. }]
 }
 
 cases! {

@@ -27,9 +27,7 @@ impl Rules<'_> {
             Admin::AddKey { member, key, hash } => {
                 state.add_key(Identity { member, key }, Credential::bearer(hash))
             }
-            Admin::RegisterKey { member, key, credential } => {
-                state.add_key(Identity { member, key }, credential)
-            }
+            Admin::RegisterKey { .. } | Admin::RegisterApprover { .. } => self.register_key(admin),
             Admin::SetPolicy { policy } => self.set_policy(policy),
             Admin::RevokeKey { member, key } => {
                 state.revoke_key(Identity { member, key }, self.globals.policy)

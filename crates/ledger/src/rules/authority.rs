@@ -3,12 +3,12 @@
 //! One that does not records nothing, or whoever could forge a batch could use up a member's numbers.
 
 use kestrel_types::{
-    APPROVALS_MAX, Approval, Batch, Denial, Identity, KeyId, MemberId, Order, Role, RulesVersion,
-    Signature,
+    APPROVALS_MAX, Approval, Batch, Denial, Identity, KeyId, MemberId, Operation, Order, Request,
+    Role, RulesVersion, Signature,
 };
 
 use super::Rules;
-use crate::signatures::Verdicts;
+use crate::{signatures::Verdicts, storage::Slot};
 
 /// What the rules know of one block's signatures.
 pub(crate) struct Authority<'a> {
@@ -18,11 +18,13 @@ pub(crate) struct Authority<'a> {
     is_founding: bool,
     /// The key that signed the batch which is being applied.
     pub(super) signed_by: Option<KeyId>,
+    /// The operator's key against which that batch's ranges count, if they do.
+    pub(super) charged_key: Option<Slot>,
 }
 
 impl<'a> Authority<'a> {
     pub(crate) fn new(verdicts: Verdicts<'a>, is_founding: bool) -> Self {
-        Self { verdicts, is_founding, signed_by: None }
+        Self { verdicts, is_founding, signed_by: None, charged_key: None }
     }
 
     /// Starts to fetch the verdict on the block's `nth` batch.
@@ -37,7 +39,7 @@ impl Rules<'_> {
     /// another timeline or of a revoked key passes, since it is turned away for that.
     #[inline]
     pub(crate) fn authorise(&mut self, nth: usize, batch: &Batch) -> Result<(), Denial> {
-        self.authority.signed_by = None;
+        (self.authority.signed_by, self.authority.charged_key) = (None, None);
         let policy = self.globals.policy;
         if self.timeline.is_some_and(|it| it != batch.timeline)
             || batch.requests.is_empty()
@@ -65,7 +67,36 @@ impl Rules<'_> {
         }
         let approvals =
             batch.annex.approval.as_ref().map_or(Some(0), |it| self.approvals(batch, it));
-        let is_permitted = approvals.is_some_and(|it| credential.role.permits(batch, policy, it));
+        let approvals = approvals.filter(|it| credential.role.permits(batch, policy, *it));
+        let approvals = approvals.ok_or(Denial::NotPermitted)?;
+        if batch.client.member == MemberId::OPERATOR && self.version >= RulesVersion::V5 {
+            return self.restrain_operator(batch, credential.role, approvals);
+        }
+        Ok(())
+    }
+
+    /// What rules 5 add for a batch of the operator's that lacks its whole authority.
+    #[cold]
+    fn restrain_operator(
+        &mut self,
+        batch: &Batch,
+        role: Role,
+        approvals: usize,
+    ) -> Result<(), Denial> {
+        let (sender, threshold) = (batch.sender(), usize::from(self.globals.policy.approvals));
+        let has_all_authority = match threshold {
+            0 => role == Role::Full && !sender.is_archiver(),
+            _ => approvals >= threshold,
+        };
+        if has_all_authority {
+            return Ok(());
+        }
+        self.authority.charged_key = self.state.key_in_force(sender);
+        let needs_order = |request: &Request| match request.operation.inner() {
+            Operation::Admin(admin) => admin.is_irreversible() && !self.bars_no_more(admin),
+            _ => false,
+        };
+        let is_permitted = sender.is_archiver() || !batch.requests.iter().any(needs_order);
         if is_permitted { Ok(()) } else { Err(Denial::NotPermitted) }
     }
 

@@ -8,10 +8,7 @@ use kestrel_types::{
 };
 
 use super::{Rules, Verdict, require};
-use crate::{
-    position_tables::CARRY_EVERY_REQUESTS,
-    state::State,
-};
+use crate::{position_tables::CARRY_EVERY_REQUESTS, state::State};
 
 /// The most positions that a close records. They then take at most 11 MB, so their block still fits the
 /// 16 MiB in which it is sent to a backup or an archive.

@@ -6,12 +6,15 @@
 //! A range can be forgotten only if its numbers stay barred. So the operator frees ranges by
 //! *retiring* clients, which bars all their numbers, used or not, with one row for a whole span.
 //! The one exception is the client that remembers the names of a member's newest files.
+//!
+//! The operator has no limit, so that none can stand in the way of a correction. From rules 5 on each of its keys has
+//! one instead, for what it sends without the operator's whole authority. So a stolen key uses up only its own.
 
 use std::collections::BTreeSet;
 
 use kestrel_types::{
-    Batch, ClientId, Effect, FILE_HASH_BITS, FILE_NAMES_MAX, LATE_CLIENT, MemberId, Operation,
-    Refusal, RulesVersion, Seq,
+    Admin, Batch, ClientId, Effect, FILE_HASH_BITS, FILE_NAMES_MAX, Identity, LATE_CLIENT,
+    MemberId, Operation, Refusal, RulesVersion, Seq,
 };
 
 use super::{Rules, Verdict, require, require_room};
@@ -19,6 +22,9 @@ use crate::{
     rows::{RangeRow, RetirementRow},
     storage::Slot,
 };
+
+/// The most ranges that count against one of the operator's keys.
+const KEY_RANGES_MAX: u32 = 16_384;
 
 impl Rules<'_> {
     /// The slot of the client's highest range.
@@ -81,6 +87,12 @@ impl Rules<'_> {
         verdicts.reduce(Result::or).unwrap_or(Err(Refusal::InvalidClients))
     }
 
+    /// Whether it retires only clients that are retired, and so just frees their ranges.
+    pub(super) fn bars_no_more(&self, admin: &Admin) -> bool {
+        matches!(*admin, Admin::RetireClients { member, first, last }
+            if self.span_of(member, first).is_some_and(|span| last <= span.last))
+    }
+
     /// The retired span that has this client.
     fn span_of(&self, member: MemberId, number: u64) -> Option<RetirementRow> {
         let (spans, client) = (&self.state.retirements, ClientId { member, number });
@@ -120,7 +132,31 @@ impl Rules<'_> {
             self.state.ranges.swap_remove(self.state.ranges.slots().by_first[key]);
         }
         self.state.edit_member(member).ranges -= freed.len() as u32;
+        if member == MemberId::OPERATOR {
+            // A range does not say which key started it.
+            let keys = (0..).zip(self.state.keys.rows()).filter(|(_, key)| key.ranges > 0);
+            for slot in Vec::from_iter(keys.map(|(slot, _)| slot)) {
+                self.charge(Some(slot), -(freed.len() as i32));
+            }
+        }
         Ok(())
+    }
+
+    fn charge(&mut self, key: Option<Slot>, ranges: i32) {
+        if let Some(key) = key.map(|slot| self.state.keys.edit(slot)) {
+            key.ranges = key.ranges.saturating_add_signed(ranges);
+        }
+    }
+
+    /// Whether the batch's key may start no range for the request `at` this position. It can always give itself up.
+    fn is_key_at_limit(&self, batch: &Batch, at: usize) -> bool {
+        let sender @ Identity { member, key } = batch.sender();
+        let resigns = || {
+            matches!(&batch.requests[at].operation, Operation::Admin(it) if **it == Admin::RevokeKey { member, key })
+                && self.state.can_meet(self.globals.policy, Some(sender))
+        };
+        let charged = self.authority.charged_key.map(|slot| self.state.keys[slot].ranges);
+        charged >= Some(KEY_RANGES_MAX) && !resigns()
     }
 
     /// Whether the requests of a batch count on from the one `at` this position up to a used number. Then the
@@ -172,15 +208,18 @@ impl Rules<'_> {
                 (joined.last, joined.id_sum) = (last, joined.id_sum.wrapping_add(id_sum));
                 ranges.swap_remove(above);
                 self.state.edit_member(client.member).ranges -= 1;
+                self.charge(self.authority.charged_key, -1);
             }
             (None, None) => {
                 let has_room = require_room(ranges).is_ok();
                 let member = self.state.member_row(client.member);
-                let is_at_limit = member.ranges >= member.limits.ranges_max;
+                let is_at_limit =
+                    member.ranges >= member.limits.ranges_max || self.is_key_at_limit(batch, at);
                 if !has_room || is_at_limit && !self.joins_a_range(batch, at) {
                     return Err(Effect::OverBound);
                 }
                 self.state.edit_member(client.member).ranges += 1;
+                self.charge(self.authority.charged_key, 1);
                 self.state.ranges.push(RangeRow { client, first: seq, last: seq, id_sum: 0 });
                 if client.has_file_names() && self.version >= RulesVersion::V5 {
                     self.forget_old_files(client, Seq(seq));

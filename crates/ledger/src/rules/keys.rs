@@ -1,6 +1,8 @@
 //! Adding and revoking keys, and setting the policy. None of these can leave the operator unable to act.
 
-use kestrel_types::{APPROVALS_MAX, Admin, Credential, Identity, MemberId, Policy, Refusal, Role};
+use kestrel_types::{
+    APPROVALS_MAX, Admin, Credential, Identity, MemberId, Policy, Refusal, Role, RulesVersion,
+};
 
 use super::{Rules, Verdict, require, require_room};
 use crate::{rows::KeyRow, state::State};
@@ -26,6 +28,18 @@ impl Rules<'_> {
         }
     }
 
+    /// Adds the key of a registration that the operator sends.
+    pub(super) fn register_key(&mut self, admin: &Admin) -> Verdict {
+        let (identity, credential) = admin.added_key().expect("it is a registration");
+        self.state.may_add_key(identity, credential)?;
+        let lacks_proof = self.version >= RulesVersion::V5
+            && credential.role == Role::Approver
+            && !matches!(admin, Admin::RegisterApprover { .. });
+        require(!lacks_proof && !admin.has_false_proof(), Refusal::InvalidKey)?;
+        self.state.push_key(identity, credential);
+        Ok(())
+    }
+
     /// Only a signed batch can require signatures, which shows that the operator is able to sign.
     pub(super) fn set_policy(&mut self, policy: Policy) -> Verdict {
         let is_proven = !policy.requires_signatures || self.authority.signed_by.is_some();
@@ -37,14 +51,24 @@ impl Rules<'_> {
 
 impl State {
     pub(crate) fn add_key(&mut self, identity: Identity, credential: Credential) -> Verdict {
+        self.may_add_key(identity, credential).map(|()| self.push_key(identity, credential))
+    }
+
+    fn may_add_key(&self, identity: Identity, credential: Credential) -> Verdict {
         let Identity { member, key: id } = identity;
         self.member(member).ok_or(Refusal::UnknownMember)?;
         require(!self.keys.slots().contains_key(&(member, id)), Refusal::KeyExists)?;
         require(self.is_sound(identity, credential), Refusal::InvalidKey)?;
-        require_room(&self.keys)?;
-        self.keys.push(KeyRow { member, id, credential, revoked: false });
+        require_room(&self.keys)
+    }
+
+    fn push_key(
+        &mut self,
+        identity @ Identity { member, key: id }: Identity,
+        credential: Credential,
+    ) {
+        self.keys.push(KeyRow { member, id, credential, ..KeyRow::default() });
         self.edit_member(member).keys_in_force += u32::from(!identity.is_archiver());
-        Ok(())
     }
 
     pub(crate) fn revoke_key(&mut self, identity: Identity, policy: Policy) -> Verdict {

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use kestrel_types::{Refusal, SettlementModel};
 
 use super::{Verdict, require};
-use crate::{position_tables::BookRow, rows::SupplyRow, state::State, storage::Slot};
+use crate::{rows::SupplyRow, state::State, storage::Slot};
 
 impl State {
     /// The first block of rules 5 does this before its first request. It may read every account.
@@ -35,14 +35,14 @@ impl State {
     }
 
     fn review_pool(&mut self, slot: Slot) {
-        let book = self.books[slot];
+        let mut book = self.books[slot];
         let accounts = self.accounts.slots().owned_by(book.member, 0).map(|it| &self.accounts[it]);
         let (is_short, overdrafts) = accounts
             .filter(|it| it.position == slot)
             .fold((false, 0), |(any, sum), it| (any || it.available() < 0, sum + it.overdraft));
         let is_prefunded = self.settlement_model(book.currency) == Some(SettlementModel::Prefunded);
-        let pooled_overdraft = (is_short && is_prefunded).then_some(overdrafts);
-        self.books.replace(slot, BookRow { pooled_overdraft, ..book });
+        book.pooled_overdraft = (is_short && is_prefunded).then_some(overdrafts);
+        self.books.replace(slot, book);
     }
 
     /// Follows a change of one of the position's overdrafts.

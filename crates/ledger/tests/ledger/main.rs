@@ -1,6 +1,7 @@
 //! The ledger, through its public interface.
 
 mod against_model;
+mod approvals;
 mod balances;
 mod busy_blocks;
 mod checkpoints;
@@ -53,6 +54,7 @@ fn start_under(
     threads: usize,
 ) -> (Traffic, Ledger, Model) {
     let mut traffic = Traffic::new(seed, shape);
+    traffic.set_rules(rules);
     let genesis = traffic.genesis();
     let mut model = Model::new(&genesis);
     (model.header.rules, model.header.next_rules) = (rules, rules);

@@ -6,16 +6,19 @@
 //! day MEMBER => NUMBER: BALANCE/NET_DEBIT sent COUNT:SUM received COUNT:SUM to BALANCE/NET_DEBIT
 //! after MILLISECONDS
 //! rules VERSION                                        starts afresh under older rules
+//! activate VERSION
+//! snapshot                                             goes on from a snapshot
+//! restore                                              goes on as a new cluster
 //! ```
 
 use std::num::NonZero;
 
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Options};
-use kestrel_model::{block, key};
+use kestrel_model::{attested_block, block, key};
 use kestrel_types::{
-    Admin, Batch, BlockTime, ClientId, Confirm, Currency, DayPosition, Effect, Hold, KeyId,
-    LimitsChange, MemberId, MemberLimits, Operation, Request, RulesVersion, Settlement, TimelineId,
-    Timestamp, Transfer,
+    Admin, Batch, Block, BlockId, BlockTime, ClientId, ClusterId, Confirm, Currency, DayPosition,
+    Effect, Hold, KeyId, LimitsChange, MemberId, MemberLimits, Operation, Request, RulesSet,
+    RulesVersion, Settlement, Support, Term, TimelineId, Timestamp, Transfer,
 };
 
 /// The tens of an account's id are its member.
@@ -730,7 +733,12 @@ fn run_with(sweep_rows_max: u32, table: &str) {
                 let mut batch = batch("0", &["release", "0"], &mut next_seqs);
                 batch.requests[0].operation = Operation::Admin(activate.into());
                 let (height, support) = (ledger.tip().height.next(), vec![Some(RulesSet::KNOWN)]);
-                ledger.execute(&[attested_block(height, Timestamp(now), &Support(support), &[batch])]);
+                ledger.execute(&[attested_block(
+                    height,
+                    Timestamp(now),
+                    &Support(support),
+                    &[batch],
+                )]);
                 ledger.finalize(height);
                 assert_eq!(ledger.tip().next_rules, rules);
                 String::new()

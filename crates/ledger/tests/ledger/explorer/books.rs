@@ -201,7 +201,9 @@ impl Books {
         // A reservation was judged when it was made.
         let payments = operation.payments().iter();
         let payments = payments.filter(|_| !matches!(operation.inner(), Operation::Confirm(_)));
-        for payer in payments.filter(|it| holder(it.from) != holder(it.to)).map(|it| holder(it.from)) {
+        for payer in
+            payments.filter(|it| holder(it.from) != holder(it.to)).map(|it| holder(it.from))
+        {
             let own = self.accounts.iter().filter(|(id, _)| holder(**id) == payer);
             let left: i128 = own.map(|(_, it)| it.balance + it.overdraft).sum();
             let is_short = self.position(payer).is_short;
@@ -331,7 +333,8 @@ impl Books {
                     let own = state.accounts_of(member, None).unwrap();
                     let mut own = own.filter(|it| it.currency == position.currency);
                     self.position((member, position.currency)).is_short &=
-                        position.settlement_model == Some(Prefunded) && own.any(|it| is_beyond(&it));
+                        position.settlement_model == Some(Prefunded)
+                            && own.any(|it| is_beyond(&it));
                 }
                 self.check_position(member, position, has_closed);
             }
