@@ -57,16 +57,21 @@ A ledger that recorded such settlements under rules 4 has its next close refused
 
 ## What rules 4 left
 
-Rules 5 make none of it worse, but cannot undo it. A prefunded currency that rules 4 let go of net with one account overdrawn and its credit in another can still spend that credit. The state is the same as that of
-an overdraft which was cut while drawn, where the other account may pay. Bounding each payment by the member's sum would read one more row for every payment, and change that rule too. The upgrade steps have the operator look for such accounts.
+Rules 5 make none of it worse, but cannot undo it. Debts stay, and so do holds and offers, which are promised never to fail for funds.
 
-`credit_that_rules_4_left_in_a_second_account_is_spent.py` shows it, and is expected to fail. These fixes were designed, and none was built:
+Rules 4 could let a currency go from net to prefunded with one account overdrawn by a payout, and the credit in another. Rules 5 at first [let that credit be spent](../bugs/rules/paid-out-credit-in-a-second-account.md).
+The state is the same as that of an overdraft which was cut while drawn, where the other account may pay.
 
 | Option | Result |
 |---|---|
 | Refuse the activation while such an account exists | The credit can be spent under rules 4 meanwhile, and their other faults stay too |
 | Block the member's other accounts at the activation, or set them off | It stops or moves a sound member's money, unasked, if its overdraft was merely cut |
-| Mark such positions at the activation, and bound their payments by the sum of their balances until a close finds the accounts covered | It is sound, and a payment already reads the position. But it needs a new field in the row that every payment hashes, and denies those members their other overdrafts meanwhile |
+| Bound every prefunded payment by the member's sum | It reads one more row for every payment, and changes for good what a cut overdraft means |
+| Mark such positions, and bound their payments by the sum of their balances | It needs a new field in the row that every payment hashes, and denies those members their other overdrafts |
+| **Mark their books, with the sum of their overdrafts, until a close finds the accounts covered** | Chosen, and the only one that was built. The index of books lists the marked ones, so a payment reads its book only while there are any. A member whose overdraft was merely cut can pay that much less until it has covered the account |
+
+The marks are made by the first block of rules 5, since release 0.4.0 must still get the header of the block that activates them. A restore from a backup that ends at that block gives its first header the new rules,
+so comparing a block's rules with its parent's would have missed it. The block that `restore` executes goes by the old cluster's last header instead.
 
 ## What a test of it found
 

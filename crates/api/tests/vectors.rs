@@ -243,6 +243,8 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         weight: Some(5),
         suspended: Some(true),
     };
+    let approver =
+        MemberKey::signing(Identity { member: MemberId::OPERATOR, key: KeyId(9) }, [9; 32]);
     vec![
         ("a transfer", 1, Operation::Transfer(pay(3, 100))),
         ("a refused transfer", 1, Operation::Transfer(pay(3, u64::MAX))),
@@ -339,6 +341,14 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         admin("retired clients", Admin::RetireClients { member, first: 10, last: 99 }),
         admin("no holds to release", Admin::ReleaseHolds { member, lasting_until: Timestamp(7) }),
         admin("a confirmed date", Admin::ConfirmDate { date: Timestamp(1_800_000_000_000_000) }),
+        admin(
+            "an approver",
+            Admin::adding_proven(
+                approver.identity,
+                approver.credential(Role::Approver),
+                approver.proof(),
+            ),
+        ),
     ]
 }
 

@@ -1,23 +1,21 @@
 # One key can do what cannot be undone
 
-**Status:** open.
+**Status:** fixed. It takes rules 5.
 
 ## How it showed
 
-A review of signing found it. The operator's full key alone raises the floor, retires a member's clients and confirms a date. A key that has seen an order can use its number first.
+A review of signing found it. The operator's full key alone raised the floor, retired a member's clients and confirmed a date.
 
 ## Cause
 
-`Admin::needs_approval` exempts those commands, and an order's number is an ordinary number of the operator's.
+`Admin::needs_approval` exempts those commands.
 
 ## Fix
 
-None was made. Release 0.2.0 documents each of these commands with one key, so scripts that run them would fail. The archiver raises the floor unattended, so its key would keep that power in any case.
+Under rules 5 each takes an order where approvals are required, and `floor raise`, `date confirm` and `member retire-clients` take `--propose`. [The decision](../../decisions/orders-for-what-cannot-be-undone.md) has the exceptions and the costs.
 
-## What was tried
-
-The three commands were made to need approvals. The script then held, but `order_for_a_setting_can_be_proposed_anew.py` could no longer raise the floor. The change was left out.
+A key that has seen an order can still use its number first. That only delays the order, which is proposed anew.
 
 ## Test
 
-`check/cases/one_key_does_what_cannot_be_undone.py`, which is expected to fail.
+`one_key_does_what_cannot_be_undone.py` holds, and still fails under rules 4. `what_cannot_be_undone_is_done_by_an_order.py` does each by an order, and confirms the date while it is in doubt. `crates/ledger/tests/ledger/approvals.rs` has the rules.

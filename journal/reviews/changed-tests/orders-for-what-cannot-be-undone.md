@@ -1,0 +1,12 @@
+# Tests that now send an order
+
+Under rules 5 [three commands take an order](../../decisions/orders-for-what-cannot-be-undone.md) where approvals are required. These tests ran one of them with a single key, as a step towards what they check. No assertion, limit or seed has changed.
+
+| Test | Change |
+|---|---|
+| `Cluster.raise_floor` in `check/cases/cluster.py` | It sends an order if the command says that it takes one. |
+| `clearing_day_outlasts_three_lost_sites.py` | It raises the floor by an order. |
+| `limits_currencies_and_receipts_keep_their_word.py` | It retires a client by an order. |
+| `expired_order_takes_effect_while_the_date_is_in_doubt.py` | Its control confirms the date by an order. |
+| `check/outsider/signing.py` | The outside check has its approvers sign `set_floor` and `retire_clients`. |
+| The model's signed traffic, and the fuzzer's recording | Approvers come with their proofs. The traffic also has the three commands and false proofs. |
