@@ -45,7 +45,10 @@ impl Model {
         has_number: bool,
     ) -> Option<Effect> {
         let (window, created) = (self.globals.payment_ids, u64::from(payment.created_s) * SECOND);
+        let is_setting =
+            matches!(&payment.operation, kestrel_types::Operation::Admin(it) if it.can_recur());
         let is_mistimed = match payment.created_s {
+            _ if is_setting && has_number && batch.client.member.0 == 0 => false,
             0 => batch.annex.signature.is_some() && !(has_number && batch.annex.approval.is_some()),
             _ => {
                 created + 45 * SECOND < self.header.time.0

@@ -15,7 +15,8 @@ pub const UNCLAIMING_CLIENT: u64 = (1 << 53) - 3;
 pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
 /// Has a number for each of the newest files: a count of the member's files, and below it a hash of the file's name.
-/// From rules 5 on, a new one makes the ledger forget those that are [`FILE_NAMES_MAX`] files older.
+/// From rules 5 on, all its numbers that are [`FILE_NAMES_MAX`] files older than its highest count as used, so the ledger
+/// can forget which of them were.
 pub const NAMES_CLIENT: u64 = (1 << 53) - 5;
 
 /// How many files that client remembers.
@@ -36,5 +37,11 @@ impl Seq {
     /// Of a number of [`NAMES_CLIENT`], which of its member's files it stands for, counting from 1.
     pub fn file_count(self) -> u64 {
         self.0 >> FILE_HASH_BITS
+    }
+
+    /// Whether it stands for a file that is too old to be remembered beside the `newest`. A number with no count stands
+    /// for no file.
+    pub fn is_old_file(self, newest: Self) -> bool {
+        self.file_count() > 0 && self.file_count() + FILE_NAMES_MAX <= newest.file_count()
     }
 }

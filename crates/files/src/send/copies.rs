@@ -108,6 +108,8 @@ impl Run<'_> {
         };
         match client.submit_in(self.timeline, NAMES_CLIENT, seq, request).await {
             Ok(_) | Err(Error::Retired) => Ok(()),
+            // So many files have overtaken this new one that the ledger would have forgotten it by now.
+            Err(Error::TooOld) if !known.contains(&seq) => Ok(()),
             Err(Error::TooOld) if client.next_seq(NAMES_CLIENT).await == Err(Error::Retired) => {
                 Ok(())
             }

@@ -5,7 +5,7 @@
 //!
 //! A range can be forgotten only if its numbers stay barred. So the operator frees ranges by
 //! *retiring* clients, which bars all their numbers, used or not, with one row for a whole span.
-//! The one exception is the client that remembers the names of a member's newest files.
+//! The client that remembers the names of a member's newest files bars its own old numbers, as new ones come.
 //!
 //! The operator has no limit, so that none can stand in the way of a correction. From rules 5 on each of its keys has
 //! one instead, for what it sends without the operator's whole authority. So a stolen key uses up only its own.
@@ -13,8 +13,8 @@
 use std::collections::BTreeSet;
 
 use kestrel_types::{
-    Admin, Batch, ClientId, Effect, FILE_HASH_BITS, FILE_NAMES_MAX, Identity, LATE_CLIENT,
-    MemberId, Operation, Refusal, RulesVersion, Seq,
+    Admin, Batch, ClientId, Effect, FILE_HASH_BITS, Identity, LATE_CLIENT, MemberId, Operation,
+    Refusal, RulesVersion, Seq,
 };
 
 use super::{Rules, Verdict, require, require_room};
@@ -57,6 +57,17 @@ impl Rules<'_> {
     pub(crate) fn is_used(&self, client: ClientId, Seq(seq): Seq) -> bool {
         let ranges = &self.state.ranges;
         ranges.slots().at_or_below(client, seq).is_some_and(|slot| seq <= ranges[slot].last)
+            || self.is_old_file(client, Seq(seq))
+    }
+
+    /// Whether the number may have been forgotten. The history's indexes rely on no number being recorded twice.
+    #[inline]
+    fn is_old_file(&self, client: ClientId, seq: Seq) -> bool {
+        client.has_file_names()
+            && self.version >= RulesVersion::V5
+            && self
+                .highest_range(client)
+                .is_some_and(|it| seq.is_old_file(Seq(self.state.ranges[it].last)))
     }
 
     #[inline]
@@ -191,10 +202,11 @@ impl Rules<'_> {
     #[inline(never)]
     fn use_number_out_of_order(&mut self, batch: &Batch, at: usize) -> Result<(), Effect> {
         let (client, Seq(seq)) = (batch.client, batch.requests[at].seq);
+        let is_old = self.is_old_file(client, Seq(seq));
         let ranges = &mut self.state.ranges;
         let starts = &ranges.slots().by_first;
         let before = ranges.slots().at_or_below(client, seq);
-        if before.is_some_and(|slot| seq <= ranges[slot].last) {
+        if is_old || before.is_some_and(|slot| seq <= ranges[slot].last) {
             return Err(Effect::Duplicate);
         }
         let below = before.filter(|slot| ranges[*slot].last + 1 == seq);
@@ -229,17 +241,13 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// Files that are sent at once can have the same count, so each new one frees up to two old ones. A number with no
-    /// count stands for no file, and stays.
+    /// Files that are sent at once can have the same count, so each new one frees up to two old ones.
     #[cold]
     fn forget_old_files(&mut self, client: ClientId, newest: Seq) {
         for _ in 0..2 {
             let ranges = &mut self.state.ranges;
             let mut files = ranges.slots().by_first.range((client, 1 << FILE_HASH_BITS)..);
-            let is_old = |it: &RangeRow| {
-                it.client == client
-                    && Seq(it.last).file_count() + FILE_NAMES_MAX <= newest.file_count()
-            };
+            let is_old = |it: &RangeRow| it.client == client && Seq(it.last).is_old_file(newest);
             let oldest = files.next().map(|(_, slot)| *slot);
             let Some(slot) = oldest.filter(|it| is_old(&ranges[*it])) else { return };
             ranges.swap_remove(slot);

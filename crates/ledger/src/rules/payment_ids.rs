@@ -7,8 +7,8 @@
 //! payment that the table can have forgotten.
 
 use kestrel_types::{
-    Batch, Effect, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId, Request,
-    RulesVersion,
+    Batch, Effect, Identified, MemberId, Operation, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId,
+    Request, RulesVersion,
 };
 
 use super::Rules;
@@ -134,7 +134,14 @@ impl Rules<'_> {
 
     /// A signed payment must be dated, or a gateway could replay it once the table had forgotten it.
     /// An order takes days to approve, so it cannot be dated, and its number prevents that instead.
+    /// So does that of the operator's setting, which must pass while the date is in doubt.
     fn is_timely(&self, batch: &Batch, request: &Request, payment: &Identified) -> bool {
+        if batch.client.member == MemberId::OPERATOR
+            && request.number().is_some()
+            && matches!(&payment.operation, Operation::Admin(it) if it.can_recur())
+        {
+            return true;
+        }
         if payment.created_s == 0 {
             return batch.annex.signature.is_none()
                 || batch.annex.approval.is_some() && request.number().is_some();

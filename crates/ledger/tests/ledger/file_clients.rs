@@ -58,9 +58,13 @@ fn a_new_file_makes_rules_5_forget_two_that_are_too_many_files_older_and_no_othe
         let files = || counts.into_iter().zip((10..).step_by(2));
         files().for_each(|file| assert_eq!(ledger.file(number, file), NEW));
         assert_eq!(ledger.files(number), expected);
-        for file in files().filter(|(count, _)| *count != 1) {
+        let client = ClientId { member: BANK, number };
+        for file @ (count, hash) in files() {
             assert_eq!(ledger.file(number, file), Effect::Duplicate);
+            assert!(ledger.0.final_state().is_used(client, Seq(count << FILE_HASH_BITS | hash)));
         }
+        let forgotten = if expected == kept { Effect::Duplicate } else { NEW };
+        assert_eq!([0, 1, 2].map(|count| ledger.file(number, (count, 99))), [NEW, forgotten, NEW]);
     }
 }
 
