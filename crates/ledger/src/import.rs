@@ -110,6 +110,7 @@ impl Import {
         let ImportedHold { member, id, payer_index, to, is_external, amount, expires } = hold;
         let (from, amount) = (payer_index as Slot, amount.0 as i64);
         self.state.holds.push(HoldRow {
+            checksum: 0,
             member,
             id,
             from,
@@ -125,13 +126,13 @@ impl Import {
     /// Adds a span of retired clients, which touches no other of the member's.
     pub fn retired_clients(&mut self, member: MemberId, numbers: RangeInclusive<u64>) {
         let (first, last) = numbers.into_inner();
-        self.state.retirements.push(RetirementRow { member, first, last });
+        self.state.retirements.push(RetirementRow { member, first, last, checksum: 0 });
     }
 
     /// Adds a range of used numbers, which touches no other of the client's.
     pub fn used_numbers(&mut self, client: ClientId, numbers: RangeInclusive<Seq>) {
         let (Seq(first), Seq(last)) = numbers.into_inner();
-        self.state.ranges.push(RangeRow { client, first, last, id_sum: 0 });
+        self.state.ranges.push(RangeRow { client, first, last, id_sum: 0, checksum: 0 });
         self.state.edit_member(client.member).ranges += 1;
     }
 

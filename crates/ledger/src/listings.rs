@@ -12,7 +12,7 @@ use crate::{
     FinalState, OpenHold, Position,
     offer_table::OfferRow,
     position_tables::{BookRow, PositionRow},
-    rows::MemberRow,
+    rows::{HoldRow, MemberRow},
     state::State,
     storage::{AnyTable, Slot},
 };
@@ -64,8 +64,8 @@ impl FinalState<'_> {
     ) -> Option<impl Iterator<Item = &MemberRow>> {
         let members = &self.state.members;
         let is_final = |slot: &Slot| (*slot as usize) < members.final_len();
-        let first =
-            after.map_or(Some(0), |id| Some(self.state.member(id).filter(is_final)? + 1))?;
+        let first = after
+            .map_or(Some(0), |id| Some(members.slots().by_id.checked(&id).filter(is_final)? + 1))?;
         Some((first..).map_while(|slot| members.final_row(slot)))
     }
 
@@ -77,8 +77,8 @@ impl FinalState<'_> {
     ) -> Option<impl Iterator<Item = Account>> {
         let accounts = &self.state.accounts;
         let is_own = |slot: &Slot| accounts.final_row(*slot).is_some_and(|it| it.owner == member);
-        let first = after.map_or(Some(0), |id| Some(self.state.account(id).filter(is_own)? + 1))?;
-        let slots = accounts.slots().owned_by(member, first);
+        let first = after.map_or(Some(0), |id| Some(self.account_slot(id).filter(is_own)? + 1))?;
+        let slots = self.state.accounts_of(member, first);
         Some(slots.map_while(|slot| Some(accounts.final_row(slot)?.view())))
     }
 
@@ -91,15 +91,8 @@ impl FinalState<'_> {
     ) -> Vec<(Elapsed, OpenHold)> {
         let (holds, after) =
             (&self.state.holds, after.max((self.globals().elapsed, HoldId(u64::MAX))));
-        let overwritten = holds.overwritten();
-        let is_untouched =
-            |slot: &Slot| (*slot as usize) < holds.final_len() && !overwritten.contains_key(slot);
-        let untouched = holds.slots().after(member, after).filter(is_untouched).take(count_max);
-        let touched = overwritten
-            .values()
-            .copied()
-            .filter(|it| it.member == member && (it.expires, it.id) > after);
-        let mut rows = Vec::from_iter(untouched.map(|slot| &holds[slot]).chain(touched));
+        let is_wanted = |it: &HoldRow| it.member == member && (it.expires, it.id) > after;
+        let mut rows = holds.many_final_rows(holds.after(member, after), count_max, is_wanted);
         rows.sort_unstable_by_key(|it| (it.expires, it.id));
         rows.iter()
             .take(count_max)
@@ -117,8 +110,6 @@ impl FinalState<'_> {
     }
 
     pub(crate) fn positions(&self, member: MemberId) -> Vec<Position> {
-        let supplies = &self.state.supplies;
-        let supply = |currency| supplies.final_row(*supplies.slots().get(&currency)?);
         let view = |(book, row): (&BookRow, &PositionRow)| Position {
             currency: row.currency,
             balance: Balance(book.balance(row)),
@@ -126,19 +117,19 @@ impl FinalState<'_> {
             held: Amount(row.held as u64),
             cap: row.cap(),
             carries_over: book.carries_over,
-            settlement_model: supply(row.currency).and_then(|it| it.model),
+            settlement_model: self.supply_row(row.currency).and_then(|it| it.model),
         };
         self.books(member).map(view).collect()
     }
 
     fn books(&self, member: MemberId) -> impl Iterator<Item = (&BookRow, &PositionRow)> {
         let State { books, positions, .. } = &*self.state;
-        let slots = books.slots().of(member).iter();
-        slots.filter_map(|slot| books.final_row(*slot).zip(positions.final_row(*slot)))
+        books.of(member).filter_map(|slot| books.final_row(slot).zip(positions.final_row(slot)))
     }
 
     fn open_offer(&self, row: &OfferRow) -> Option<OpenOffer> {
-        let (from, to) = (&self.state.accounts[row.from], &self.state.accounts[row.to]);
+        let (from, to) =
+            (self.state.accounts.checked(row.from), self.state.accounts.checked(row.to));
         Some(OpenOffer {
             payer: from.owner,
             id: row.name.1,

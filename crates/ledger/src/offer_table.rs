@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     id_index::{IdHash, IdIndex, IdKey},
     rows::leaf,
-    storage::{Index, NO_SLOT, Row, Slot, Table, fetching_ahead, prefetch},
+    storage::{Index, NO_SLOT, Row, Slot, Table, fetching_ahead, keeps_checksum, prefetch},
 };
 
 /// A deadline, and the block that made the offers. No cohort is larger than a block.
@@ -51,6 +51,8 @@ pub(crate) struct OfferRow {
     pub(crate) made_at: Height,
     pub(crate) deadline: Deadline,
     pub(crate) reference: Reference,
+    /// See [`Row::checksum`]. No digest covers it.
+    pub(crate) checksum: u16,
 }
 
 const _: () = assert!(size_of::<OfferRow>() == 128);
@@ -91,7 +93,7 @@ impl From<Stored> for OfferRow {
     fn from(Stored(name, from, to, amount, expires, made, reference): Stored) -> Self {
         let made_at = Height(made as u64);
         let deadline = Deadline::new(Some(Timestamp((made >> u64::BITS) as u64)));
-        Self { name, from, to, amount, expires, made_at, deadline, reference }
+        Self { name, from, to, amount, expires, made_at, deadline, reference, checksum: 0 }
     }
 }
 
@@ -102,6 +104,9 @@ impl Row for OfferRow {
 
     /// The second is all that the rules let 10,000 members have open, as they may while an overload delays the answers.
     const BUSY_ROWS: &[usize] = &[1 << 18, 20 << 20];
+    const HAS_SHORT_CHECKSUM: bool = true;
+
+    keeps_checksum!();
 
     fn blank() -> Self {
         Self::default()
@@ -114,8 +119,17 @@ impl Row for OfferRow {
 
     #[inline]
     fn leaf(&self) -> Self::Leaf {
-        let Self { name: (payer, id), from, to, amount, expires, made_at, deadline, ref reference } =
-            *self;
+        let Self {
+            name: (payer, id),
+            from,
+            to,
+            amount,
+            expires,
+            made_at,
+            deadline,
+            ref reference,
+            checksum: _,
+        } = *self;
         let pair = |low: u32, high: u32| u64::from(high) << 32 | u64::from(low);
         let (text, id) = (reference.as_bytes(), u128::from_le_bytes(id.0));
         let shape = text.len() as u32 | ((deadline.0 >> 32) as u32) << 8;

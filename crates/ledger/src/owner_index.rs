@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::{
     parallelism::Parallelism,
-    storage::{AccountIndex, Directory, Index, Slot},
+    storage::{AccountIndex, Directory, Index, Slot, checked_range},
 };
 
 /// Each piece of the table leaves every member a list that is not full, so pieces are large.
@@ -47,12 +47,18 @@ impl SlotList {
         true
     }
 
+    /// Whether its steps all rise, and lead to its last slot.
+    fn is_sound(&self) -> bool {
+        self.slots().is_sorted_by(|lower, higher| lower < higher)
+            && self.slots().last() == Some(self.last)
+    }
+
     fn slots(&self) -> impl Iterator<Item = Slot> {
         let mut steps = &self.steps[..self.len.into()];
         std::iter::successors(Some(self.first), move |slot| {
             let step: Slot;
             (step, steps) = postcard::take_from_bytes(steps).ok()?;
-            Some(slot + step)
+            slot.checked_add(step)
         })
     }
 }
@@ -62,12 +68,25 @@ impl AccountIndexes {
         self.by_id.directory()
     }
 
-    /// The slots of a member's accounts from `from` on, rising.
-    pub(crate) fn owned_by(&self, owner: MemberId, from: Slot) -> impl Iterator<Item = Slot> {
-        let start = self.by_owner.range((owner, 0)..=(owner, from)).next_back();
-        let start = start.map_or(from, |(_, list)| list.first);
-        let lists = self.by_owner.range((owner, start)..=(owner, Slot::MAX));
-        lists.flat_map(|(_, list)| list.slots()).skip_while(move |slot| *slot < from)
+    /// The slots of a member's accounts from `from` on, rising. The index must agree with the rows' `owner_at`.
+    pub(crate) fn owned_by(
+        &self,
+        owner: MemberId,
+        from: Slot,
+        owner_at: impl Fn(Slot) -> Option<MemberId> + Copy,
+    ) -> impl Iterator<Item = Slot> {
+        let is_sound = move |&(owner, first): &(MemberId, Slot), list: &SlotList| {
+            first == list.first && owner_at(first) == Some(owner) && list.is_sound()
+        };
+        let lists =
+            |first, last| checked_range(&self.by_owner, (owner, first)..=(owner, last), is_sound);
+        let start = lists(0, from).next_back().map_or(from, |list| list.first);
+        lists(start, Slot::MAX).flat_map(SlotList::slots).skip_while(move |slot| *slot < from)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn flip_first_step(&mut self, bit: u32) {
+        self.by_owner.values_mut().next().expect("there is an account").steps[0] ^= 1 << bit;
     }
 
     fn last_list(&mut self, owner: MemberId) -> Option<&mut SlotList> {
@@ -153,7 +172,7 @@ mod tests {
                 for from in [0, 1, 239, 240, 241, 14_999, 50_000] {
                     let expected = (from..len).filter(|slot| key(slot).1 == owner);
                     assert!(
-                        index.owned_by(owner, from).eq(expected),
+                        index.owned_by(owner, from, |slot| Some(key(&slot).1)).eq(expected),
                         "{owner} from {from} of {len}"
                     );
                 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     rows::leaf,
-    storage::{Hashed, Index, Row, Slot},
+    storage::{Hashed, Index, Row, Slot, Table, keeps_checksum},
 };
 
 /// The bits of [`PositionRow::sent`] that hold the sum. The other 40 hold the count.
@@ -117,15 +117,7 @@ impl Row for PositionRow {
         )
     }
 
-    #[inline]
-    fn checksum(&self) -> Option<u32> {
-        Some(self.checksum)
-    }
-
-    #[inline]
-    fn set_checksum(&mut self, checksum: u32) {
-        self.checksum = checksum;
-    }
+    keeps_checksum!();
 }
 
 /// What no payment changes of a member's totals in one currency: how the open day began, and what
@@ -312,15 +304,7 @@ impl Row for BookRow {
         )
     }
 
-    #[inline]
-    fn checksum(&self) -> Option<u32> {
-        Some(self.checksum)
-    }
-
-    #[inline]
-    fn set_checksum(&mut self, checksum: u32) {
-        self.checksum = checksum;
-    }
+    keeps_checksum!();
 
     /// Most books have the form of rules 3. Neither `issued` nor `withdrawn` is ever negative, so the complement of the
     /// first announces carried payments, and that of the second what rules 5 have added.
@@ -355,27 +339,28 @@ type BookKey = (MemberId, Currency, bool);
 /// Finds all of a member's books, and so its positions.
 #[derive(Default)]
 pub(crate) struct BookIndex {
-    by_member: BTreeMap<MemberId, Vec<Slot>>,
+    /// Each slot stands in its key too, for the order.
+    pub(crate) by_member: BTreeMap<(MemberId, Slot), Slot>,
     /// The books whose accounts are pooled, so that no payment reads its book while there are none.
     pub(crate) pooled: BTreeSet<Slot>,
 }
 
-impl BookIndex {
-    /// Their slots, rising.
-    pub(crate) fn of(&self, member: MemberId) -> &[Slot] {
-        self.by_member.get(&member).map_or(&[], Vec::as_slice)
+impl Table<BookRow> {
+    /// The checked slots of a member's books, rising.
+    pub(crate) fn of(&self, member: MemberId) -> impl Iterator<Item = Slot> {
+        let range = (member, 0)..=(member, Slot::MAX);
+        self.checked_slots(|it| &it.by_member, range, |row, slot| (row.member, slot))
     }
 }
 
 impl Index<BookKey> for BookIndex {
     fn insert(&mut self, (member, _, is_pooled): BookKey, slot: Slot) {
-        let slots = self.by_member.entry(member).or_default();
-        slots.insert(slots.partition_point(|it| *it < slot), slot);
+        self.by_member.insert((member, slot), slot);
         self.pooled.extend(is_pooled.then_some(slot));
     }
 
     fn remove(&mut self, (member, ..): BookKey, slot: Slot) {
-        self.by_member.entry(member).or_default().retain(|it| *it != slot);
+        self.by_member.remove(&(member, slot));
         self.pooled.remove(&slot);
     }
 }

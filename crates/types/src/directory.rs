@@ -60,7 +60,7 @@ impl fmt::Debug for Bic {
 }
 
 /// Which payments of other members a member refuses. By default it refuses none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Presence {
     /// New offers to it are refused. It can still answer those that are open.
     pub signed_off: bool,

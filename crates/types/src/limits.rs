@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A member's limits. Execution enforces the bounds on state, and gateways the rates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MemberLimits {
     /// The most ranges of used sequence numbers: one for each client, and one more for each gap.
     pub ranges_max: u32,

@@ -5,14 +5,18 @@
 
 use kestrel_types::{
     Amount, BusinessDate, ClosedDay, Currency, Day, LastClose, MemberId, Refusal, RulesVersion,
+    codec,
 };
 
 use super::{Rules, Verdict, require};
 use crate::{position_tables::CARRY_EVERY_REQUESTS, state::State};
 
-/// The most positions that a close records. They then take at most 11 MB, so their block still fits the
-/// 16 MiB in which it is sent to a backup or an archive.
+/// The most bytes that a close records, so that its block still fits the 16 MiB in which it is sent to a backup or an archive.
+const CLOSE_BYTES_MAX: usize = 11_000_000;
+/// The most positions that fit whatever their figures.
 pub(crate) const CLOSE_POSITIONS_MAX: usize = 100_000;
+/// No position takes more, even with every figure at its largest.
+const POSITION_BYTES_MAX: usize = 160;
 
 impl Rules<'_> {
     /// Dates only rise, so one far ahead would bar every close until then.
@@ -21,7 +25,7 @@ impl Rules<'_> {
         require(Some(date) > last.date, Refusal::DayAlreadyClosed)?;
         require(date.has_begun(self.now), Refusal::DayNotBegun)?;
         require(!self.is_closing(), Refusal::CloseInProgress)?;
-        require(self.state.positions.rows().len() <= CLOSE_POSITIONS_MAX, Refusal::LedgerFull)?;
+        require(self.close_fits(), Refusal::LedgerFull)?;
         if self.version >= RulesVersion::V5 {
             self.state.may_close(last)?;
         }
@@ -30,13 +34,32 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// Positions are never removed, so a ledger must not grow until it cannot close. One that was migrated with too
-    /// many has nothing left to lose.
+    /// From rules 5 on, a ledger that was migrated with more positions than always fit goes by the size of its figures.
+    /// The rest of the block may yet make some of them longer.
+    fn close_fits(&self) -> bool {
+        let State { positions, books, .. } = &*self.state;
+        let bytes = || {
+            let days = positions.rows().iter().zip(books.rows()).map(|(it, book)| book.day(it));
+            days.map(|it| codec::encode(&it).len()).sum::<usize>()
+        };
+        positions.rows().len() <= CLOSE_POSITIONS_MAX
+            || self.version >= RulesVersion::V5
+                && bytes() + 2 * self.block_cost() * POSITION_BYTES_MAX <= CLOSE_BYTES_MAX
+    }
+
+    /// Positions are never removed, so a ledger must not grow until it cannot close. One that was migrated with more
+    /// has no count at which it could be stopped in time.
     pub(super) fn require_closable(&self, member: MemberId, currency: Currency) -> Verdict {
         let positions = &self.state.positions;
         let fits = positions.rows().len() != CLOSE_POSITIONS_MAX
             || positions.slots().contains_key(&(member, currency));
         require(fits, Refusal::LedgerFull)
+    }
+
+    /// Each unit of it changes at most two positions.
+    fn block_cost(&self) -> usize {
+        let requests = self.batches.iter().flat_map(|it| &it.requests);
+        requests.map(|it| it.operation.transfers().len().max(1)).sum()
     }
 
     pub(super) fn is_closing(&self) -> bool {

@@ -116,6 +116,7 @@ impl Rules<'_> {
             member,
             first: self.span_of(member, first.saturating_sub(1)).map_or(first, |below| below.first),
             last: self.span_of(member, last.saturating_add(1)).map_or(last, |above| above.last),
+            checksum: 0,
         }
     }
 
@@ -232,7 +233,13 @@ impl Rules<'_> {
                 }
                 self.state.edit_member(client.member).ranges += 1;
                 self.charge(self.authority.charged_key, 1);
-                self.state.ranges.push(RangeRow { client, first: seq, last: seq, id_sum: 0 });
+                self.state.ranges.push(RangeRow {
+                    client,
+                    first: seq,
+                    last: seq,
+                    id_sum: 0,
+                    checksum: 0,
+                });
                 if client.has_file_names() && self.version >= RulesVersion::V5 {
                     self.forget_old_files(client, Seq(seq));
                 }

@@ -48,7 +48,8 @@ impl Rules<'_> {
         let expires = Elapsed(self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000));
         let (made_at, reference) = (self.height, Reference::new(transfer.reference.as_deref()));
         let (name, deadline) = ((member, id), Deadline::new(deadline));
-        let offer = OfferRow { name, from, to, amount, expires, made_at, deadline, reference };
+        let offer =
+            OfferRow { name, from, to, amount, expires, made_at, deadline, reference, checksum: 0 };
         self.reserve(from, self.is_external(Payment { from, to: Some(to), amount }), amount);
         let slot = self.state.offers.push(offer);
         self.push_event(slot, EventKind::Offered { id, lifetime_ms });

@@ -31,7 +31,8 @@ impl Rules<'_> {
 
     fn put_roster(&mut self, roster: Roster) {
         self.globals.roster = RosterId { epoch: roster.epoch, hash: roster.hash() };
-        let (table, row) = (&mut self.state.roster, RosterRow(Arc::new(roster)));
+        let (table, row) =
+            (&mut self.state.roster, RosterRow { roster: Arc::new(roster), checksum: 0 });
         if table.rows().is_empty() {
             table.push(row);
         } else {
@@ -54,7 +55,7 @@ impl Rules<'_> {
     }
 
     fn candidates(&self) -> ReplicaSet {
-        self.state.roster.rows().first().map(|it| it.0.candidates()).unwrap_or_default()
+        self.state.roster.rows().first().map(|it| it.roster.candidates()).unwrap_or_default()
     }
 
     /// A restored cluster is in its first epoch, whichever the old one had reached, and has announced no growth.
@@ -63,7 +64,7 @@ impl Rules<'_> {
             (self.epoch, self.globals.roster) = (Epoch::FIRST, RosterId::default());
             *self.state.roster.edit(0) = RosterRow::default();
         } else if !self.candidates().is_empty() {
-            let mut roster = Roster::clone(&self.state.roster[0].0);
+            let mut roster = Roster::clone(&self.state.roster[0].roster);
             roster.withdraw_candidates();
             self.put_roster(roster);
         }
@@ -74,7 +75,7 @@ impl Rules<'_> {
         let voters = match self.readiness {
             Some(readiness) => readiness.voters.ids(),
             None if self.epoch == Epoch::FIRST => return ids.to_vec(),
-            None => self.state.roster[0].0.voters(),
+            None => self.state.roster[0].roster.voters(),
         };
         ids.iter().map(|id| voters.seat(*id)).collect()
     }
@@ -86,7 +87,7 @@ impl Rules<'_> {
             roster.voters().is_empty()
                 && roster.observers().iter().all(|id| id.index() >= REPLICAS_MAX)
         } else {
-            voting_keys(roster) == voting_keys(&self.state.roster[0].0)
+            voting_keys(roster) == voting_keys(&self.state.roster[0].roster)
         };
         require(is_same, Refusal::InvalidRoster)
     }

@@ -36,7 +36,7 @@ impl State {
 
     fn review_pool(&mut self, slot: Slot) {
         let mut book = self.books[slot];
-        let accounts = self.accounts.slots().owned_by(book.member, 0).map(|it| &self.accounts[it]);
+        let accounts = self.accounts_of(book.member, 0).map(|it| &self.accounts[it]);
         let (is_short, overdrafts) = accounts
             .filter(|it| it.position == slot)
             .fold((false, 0), |(any, sum), it| (any || it.available() < 0, sum + it.overdraft));

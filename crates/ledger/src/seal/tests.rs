@@ -1,17 +1,23 @@
 //! What the sums and the seal each notice. These tests write to rows behind the ledger's back.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{
+    collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
 use kestrel_types::{merkle::Node, *};
 
 use crate::{
-    FinalState, Genesis, GenesisAccount, GenesisMember, Ledger, Options, Restore,
+    FinalState, Genesis, GenesisAccount, GenesisMember, Ledger, OfferScan, Options, Restore,
     rows::AccountRow,
     state::State,
-    storage::{AnyChunk, Leaf, Row},
+    storage::{AnyChunk, Leaf, Row, Slot},
 };
 
 const ACCOUNTS: usize = 300;
+const OPERATOR: MemberId = MemberId::OPERATOR;
+const CLIENT: ClientId = ClientId { member: OPERATOR, number: 1 };
 
 fn ledger() -> Ledger {
     let (owner, currency, balance) = (MemberId::OPERATOR, Currency::EUR, Amount(10));
@@ -88,6 +94,98 @@ fn no_corrupt_account_or_total_is_read() {
             corrupt(&mut ledger.state.write());
             let answer = catch_unwind(AssertUnwindSafe(|| read(&ledger.final_state())));
             assert!(answer.is_err(), "case {nth} after {steps} steps");
+        }
+    }
+}
+
+/// A ledger with a row in each table that is read. The rows were loaded, are final, or lie beneath a speculative block.
+fn furnished(steps: u64) -> Ledger {
+    let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(1));
+    let hold = Hold { id: HoldId(7), transfer: transfer.clone(), lifetime_ms: 1000 };
+    let operations = [
+        Operation::Hold(hold.into()),
+        Operation::Offer { transfer, lifetime_ms: 1000 }.with_id(PaymentId([1; 16])),
+        Operation::Admin(Admin::RetireClients { member: OPERATOR, first: 5, last: 6 }.into()),
+    ];
+    let request = |(seq, operation)| Request { seq: Seq(seq), operation };
+    let (mut ledger, query) = (ledger(), asking(Query::Balance(AccountId(1))));
+    let requests = (1..).zip(operations).map(request).collect();
+    execute(
+        &mut ledger,
+        &Batch { client: CLIENT, requests, annex: Annex::default(), ..query.clone() },
+    );
+    ledger.finalize(Height(1));
+    if steps == 0 {
+        let (header, params, globals, state) = ledger.into_parts();
+        return Ledger::from_rows(header, params, globals, state, Options::default()).unwrap();
+    } else if steps == 2 {
+        execute(&mut ledger, &query);
+    }
+    ledger
+}
+
+/// Moves an index's only entry to another key.
+fn misplace<K: Ord>(index: &mut BTreeMap<K, Slot>, change: impl Fn(&mut K)) {
+    let (mut key, slot) = index.pop_first().unwrap();
+    change(&mut key);
+    index.insert(key, slot);
+}
+
+#[test]
+fn no_other_corrupt_row_or_index_is_read() {
+    type Case = (fn(&mut State), fn(&FinalState<'_>));
+    const KEY: Identity = Identity { member: OPERATOR, key: KeyId(0) };
+    let offers = |it: &FinalState<'_>| OfferScan::new(OPERATOR, None, 9).step(it, 9);
+    let hold = |it: &FinalState<'_>| _ = it.hold(OPERATOR, HoldId(7));
+    let holds = |it: &FinalState<'_>| _ = it.holds_of(OPERATOR, Default::default(), 9);
+    let key = |it: &FinalState<'_>| _ = it.is_in_force(KEY);
+    let member = |it: &FinalState<'_>| _ = it.member(OPERATOR);
+    let is_used = |it: &FinalState<'_>| _ = it.is_used(CLIENT, Seq(3));
+    let used = |it: &FinalState<'_>| _ = it.used(CLIENT, 9);
+    let is_retired = |it: &FinalState<'_>| _ = it.is_retired(ClientId { number: 6, ..CLIENT });
+    let account = |it: &FinalState<'_>| _ = it.account(AccountId(1));
+    let accounts = |it: &FinalState<'_>| _ = it.accounts_of(OPERATOR, None).map(Iterator::count);
+    let cases: &[Case] = &[
+        (|it| it.offers.rows_mut()[0].amount ^= 1 << 40, offers),
+        (|it| it.offers.rows_mut()[0].name.1.0[15] ^= 1, offers),
+        (|it| it.offers.rows_mut()[0].to ^= 4, offers),
+        (|it| it.accounts.rows_mut()[1].owner.0 ^= 1, offers),
+        (|it| it.holds.rows_mut()[0].amount ^= 2, hold),
+        (|it| it.holds.rows_mut()[0].id.0 ^= 8, hold),
+        (|it| it.holds.rows_mut()[0].to.0 ^= 8, holds),
+        (|it| it.accounts.rows_mut()[0].id.0 ^= 1 << 20, holds),
+        (|it| it.holds.rows_and_index().1.by_id.0[0].clear(), hold),
+        (|it| misplace(&mut it.holds.rows_and_index().1.by_member, |it| it.0.0 ^= 1), holds),
+        (|it| it.keys.rows_mut()[0].revoked ^= true, key),
+        (|it| it.keys.rows_mut()[0].credential.hash.0[31] ^= 1, key),
+        (|it| it.keys.rows_mut()[0].member.0 ^= 1, member),
+        (|it| misplace(&mut it.keys.rows_and_index().1.ordered, |it| it.1.0 ^= 1), key),
+        (|it| it.members.rows_mut()[0].limits.suspended ^= true, member),
+        (|it| it.members.rows_mut()[0].presence.signed_off ^= true, member),
+        (|it| Arc::make_mut(&mut it.members.rows_and_index().1.by_id).0[0].clear(), member),
+        (|it| misplace(&mut it.books.rows_and_index().1.by_member, |it| it.0.0 ^= 1), member),
+        (|it| it.supplies.rows_and_index().1.0[0].clear(), member),
+        (|it| it.ranges.rows_mut()[0].last ^= 1, is_used),
+        (|it| it.ranges.rows_mut()[0].id_sum ^= 1, used),
+        (|it| misplace(&mut it.ranges.rows_and_index().1.by_first, |it| it.1 ^= 8), is_used),
+        (|it| misplace(&mut it.ranges.rows_and_index().1.by_first, |it| it.0.number ^= 1), used),
+        (|it| it.retirements.rows_mut()[0].last ^= 2, is_retired),
+        (|it| it.retirements.rows_mut()[0].first ^= 8, is_retired),
+        (|it| it.accounts.slots().directory().flip(0, 3), account),
+        (|it| it.accounts.slots().directory().flip(0, 50), account),
+        (|it| it.accounts.rows_and_index().1.flip_first_step(1), accounts),
+    ];
+    for (nth, (corrupt, read)) in cases.iter().enumerate() {
+        for steps in 0..3 {
+            let ledger = furnished(steps);
+            read(&ledger.final_state());
+            corrupt(&mut ledger.state.write());
+            let stop = catch_unwind(AssertUnwindSafe(|| read(&ledger.final_state())));
+            let words = stop.err().and_then(|it| it.downcast_ref::<&str>().copied());
+            assert!(
+                words.is_some_and(|it| it.contains("corrupt")),
+                "case {nth} after {steps} steps"
+            );
         }
     }
 }

@@ -8,7 +8,7 @@ use super::forecast::Forecast;
 use crate::{
     parallelism::Pool,
     signatures::{PendingChecks, Signers},
-    storage::{Directory, Hashed},
+    storage::{Directory, Mirrored},
 };
 
 /// A block that has been decoded.
@@ -22,7 +22,7 @@ pub(crate) struct Prepared {
 #[derive(Clone)]
 pub(crate) struct Preparer {
     pub(crate) directory: Directory,
-    pub(crate) members: Arc<Hashed<MemberId>>,
+    pub(crate) members: Arc<Mirrored<MemberId>>,
     pub(crate) signers: Signers,
     pub(crate) pool: Arc<Pool>,
 }

@@ -1,12 +1,14 @@
 //! What a table needs to know of its rows.
 
+use std::hash::Hasher;
+
 use kestrel_types::{
     codec::{self, Malformed},
     merkle::{Domain, Node},
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Index, Slot};
+use super::{Index, Slot, require_sound};
 
 /// What a [`Table`](super::Table) holds.
 pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'static {
@@ -53,7 +55,7 @@ pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'stat
     #[inline]
     fn set_previous(&mut self, _: u64) {}
 
-    /// The checksum that reads verify, if the row keeps one. Only rows that never move can. A block that edits a corrupt
+    /// The checksum that reads verify, which a row keeps unless only execution reads it. A block that edits a corrupt
     /// row gets another header, but nothing else would stop a read of it.
     #[inline]
     fn checksum(&self) -> Option<u32> {
@@ -62,13 +64,58 @@ pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'stat
 
     #[inline]
     fn set_checksum(&mut self, _: u32) {}
+
+    /// Whether it has room for only 16 bits of that.
+    const HAS_SHORT_CHECKSUM: bool = false;
+
+    /// All that the checksum covers, in one word.
+    #[inline(always)]
+    fn folded(&self) -> u64 {
+        self.leaf().fold(self.previous().unwrap_or_default())
+    }
+}
+
+/// Implements [`Row::checksum`] and [`Row::set_checksum`] by a field of that name.
+macro_rules! keeps_checksum {
+    () => {
+        #[inline]
+        fn checksum(&self) -> Option<u32> {
+            Some(self.checksum.into())
+        }
+
+        #[inline]
+        fn set_checksum(&mut self, checksum: u32) {
+            self.checksum = checksum as _;
+        }
+    };
+}
+pub(crate) use keeps_checksum;
+
+/// Folds values as [`Leaf::fold`] does, for a row whose leaf is slow to make.
+#[derive(Default)]
+pub(crate) struct Fold(u64);
+
+impl Hasher for Fold {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        for part in bytes.chunks(8) {
+            let mut word = [0; 8];
+            word[..part.len()].copy_from_slice(part);
+            self.0 = word.fold(self.0);
+        }
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
 }
 
 /// What a row's [checksum](Row::checksum) must be. Any one flipped bit changes it.
 #[inline(always)]
-fn checksum_of(row: &impl Row, slot: Slot) -> u32 {
-    let words = row.leaf().fold(row.previous().unwrap_or_default());
-    words as u32 ^ (words >> 32) as u32 ^ !slot
+fn checksum_of<R: Row>(row: &R, slot: Slot) -> u32 {
+    let words = row.folded();
+    let sum = words as u32 ^ (words >> 32) as u32 ^ !slot;
+    if R::HAS_SHORT_CHECKSUM { (sum ^ sum >> 16) & 0xffff } else { sum }
 }
 
 /// Brings a row's checksum up to date, if it keeps one.
@@ -84,11 +131,7 @@ pub(super) fn stamp(row: &mut impl Row, slot: Slot) {
 /// If the row does not match its checksum.
 #[inline]
 pub(super) fn verified<R: Row>(row: &R, slot: Slot) -> &R {
-    assert!(
-        row.checksum().is_none_or(|kept| kept == checksum_of(row, slot)),
-        "the ledger in memory is corrupt: a row does not match its checksum. A restart loads it afresh from the disk. \
-         Have this machine's memory checked"
-    );
+    require_sound(row.checksum().is_none_or(|kept| kept == checksum_of(row, slot)));
     row
 }
 

@@ -99,29 +99,52 @@ fn a_ledger_keeps_to_as_many_positions_as_a_close_can_hold() {
     }
 }
 
-#[test]
-#[should_panic(expected = "K49: the close is refused")]
-fn a_migrated_ledger_of_any_size_can_close_a_day() {
+/// What comes of closing the first day of a migrated ledger, with so many requests behind the close in its block.
+fn close_migrated(rules: RulesVersion, positions: u64, later: usize) -> Option<usize> {
     let mut import = Import::new([0; 32], Default::default());
-    for member in (0..=100_000).map(MemberId) {
-        import.member(member, "", MemberLimits::default()).unwrap();
-        import.position(member, Currency::EUR, Balance(0), Amount(0), None);
+    let currency =
+        |nth: u64| String::from_iter([nth / 26, nth % 26, 0].map(|it| (b'A' + it as u8) as char));
+    (0..10_000).for_each(|id| import.member(MemberId(id), "", MemberLimits::default()).unwrap());
+    for nth in 0..positions {
+        let (member, currency) = (MemberId(nth % 10_000), currency(nth / 10_000).parse().unwrap());
+        let net_debit = Balance(if nth % 2 == 0 { 1 << 30 } else { -1 << 30 });
+        import.position(member, currency, net_debit, Amount(0), None);
     }
     import.key(MemberId::OPERATOR, KeyId(0), Digest::default()).unwrap();
-    let mut ledger =
-        import.finish(Header::default(), Globals::default(), Options::default()).unwrap();
-    let operation = Operation::Admin(Admin::CloseDay { date: BusinessDate(0) }.into());
-    let batch = Batch {
+    let header = Header { rules, next_rules: rules, ..Header::default() };
+    let mut ledger = import.finish(header, Globals::default(), Options::default()).unwrap();
+    let batch = |operation, count| Batch {
         client: ClientId { member: MemberId::OPERATOR, number: 0 },
         key: KeyId(0),
         timeline: TimelineId::FIRST,
-        requests: vec![Request { seq: Seq(1), operation }],
+        requests: vec![Request { seq: Seq(1), operation }; count],
         annex: Default::default(),
     };
-    let effect = ledger.execute(&[block(Height(1), Timestamp(0), &[batch])])[0].effects[0];
-    assert_ne!(
-        effect,
-        Effect::Recorded(Outcome::Refused(Refusal::LedgerFull)),
+    let mut batches =
+        vec![batch(Operation::Admin(Admin::CloseDay { date: BusinessDate(0) }.into()), 1)];
+    batches.extend(vec![batch(Operation::Release(HoldId(1)), 1000); later / 1000]);
+    let executed = ledger.execute(&[block(Height(1), Timestamp(0), &batches)]).remove(0);
+    let Some(closed) = &executed.close else {
+        assert_eq!(executed.effects[0], Effect::Recorded(Outcome::Refused(Refusal::LedgerFull)));
+        return None;
+    };
+    assert_eq!(closed.positions.len() as u64, positions);
+    Some(codec::encode(closed).len())
+}
+
+#[test]
+fn a_migrated_ledger_closes_a_day_whose_figures_fit_its_block() {
+    assert_eq!(close_migrated(RulesVersion::V4, 100_001, 0), None);
+    assert!(close_migrated(RulesVersion::V5, 100_001, 20_000).is_some());
+    assert!(close_migrated(RulesVersion::V5, 400_000, 0).is_some_and(|bytes| bytes < 11_000_000));
+    assert_eq!(close_migrated(RulesVersion::V5, 400_000, 20_000), None);
+}
+
+#[test]
+#[should_panic(expected = "K49: the close is refused")]
+fn a_migrated_ledger_of_any_size_can_close_a_day() {
+    assert!(
+        close_migrated(RulesVersion::NEWEST, 500_000, 0).is_some(),
         "K49: the close is refused"
     );
 }
