@@ -12,19 +12,10 @@ from pathlib import Path
 
 from desk import OPENING
 from known_kit import IS_CONTROL, Site, verdict
+from memory_kit import PAGE_BYTES, resident_pages
 
-AMOUNT, BIT, PAGE_BYTES, ROW_BYTES = 12_345_677, 1 << 40, 4096, 64
+AMOUNT, BIT, ROW_BYTES = 12_345_677, 1 << 40, 64
 BALANCE = OPENING + AMOUNT
-
-
-def resident_pages(process):
-    with open(process / "pagemap", "rb") as pages:
-        for span, access, *_ in map(str.split, (process / "maps").read_text().splitlines()):
-            first, end = (int(it, 16) // PAGE_BYTES for it in span.split("-"))
-            if access == "rw-p" and end - first <= 1 << 19:
-                pages.seek(first * 8)
-                entries = struct.iter_unpack("Q", pages.read((end - first) * 8))
-                yield from ((first + nth) * PAGE_BYTES for nth, (entry,) in enumerate(entries) if entry >> 63)
 
 
 def flip(process):

@@ -19,7 +19,9 @@ site = Site(replicas=3, sets=["storage.retention_mib=1"]).open()  # That only ma
 
 
 def send(member, client, seqs):
-    requests = [{"seq": str(it), "transfer": transfer(f"{member}01", f"{member}02", 1, reference="x" * 35)} for it in seqs]
+    requests = [
+        {"seq": str(it), "transfer": transfer(f"{member}01", f"{member}02", 1, reference="x" * 35)} for it in seqs
+    ]
     answer = site.api(0, "/v1/batches", {"client": str(client), "requests": requests}, member)
     assert [it["verdict"] for it in answer["answers"]] == ["settled"] * len(seqs), answer
     return {(it["height"], it.get("index")) for it in answer["answers"]}

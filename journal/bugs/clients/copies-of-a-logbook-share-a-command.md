@@ -16,4 +16,4 @@ Claiming each number with a transfer of nothing would need no new rules, but the
 
 **Test:** `copies_of_a_logbook_are_both_told_of_one_command.py`, `logbook_settings_have_ids_wherever_they_are_read.py` and `a_standby_that_crashed_before_sending_is_not_told_of_its_copys_equal_setting`.
 
-**Cost:** A logbook's signed setting needs a sound date. The Rust client of 0.4.0 cannot read such a command in a feed or a receipt.
+**Cost:** A logbook's signed setting [at first needed](../rules/logbooks-setting-waits-for-the-date.md) a sound date. The Rust client of 0.4.0 cannot read such a command in a feed or a receipt.

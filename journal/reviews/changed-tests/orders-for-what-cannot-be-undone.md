@@ -10,3 +10,11 @@ Under rules 5 [three commands take an order](../../decisions/orders-for-what-can
 | `expired_order_takes_effect_while_the_date_is_in_doubt.py` | Its control confirms the date by an order. |
 | `check/outsider/signing.py` | The outside check has its approvers sign `set_floor` and `retire_clients`. |
 | The model's signed traffic, and the fuzzer's recording | Approvers come with their proofs. The traffic also has the three commands and false proofs. |
+
+Other changes to the rules have changed these:
+
+| Test | Change |
+|---|---|
+| `a_migrated_ledger_of_any_size_can_close_a_day` | It is still expected to fail, but has 500,000 positions, since its 100,001 now close. A new test holds with those. |
+| `a_new_file_makes_rules_5_forget_two_that_are_too_many_files_older_and_no_other_number` | It passed over the forgotten numbers, and now demands that they are duplicates too. |
+| `corrupt_row_is_answered_as_a_balance.py` | A function has moved to `memory_kit.py`. |

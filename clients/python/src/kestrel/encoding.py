@@ -137,7 +137,13 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             key = u64(it.member, it.key) + sized(it.hash, DIGEST_BYTES)
             return b"\x46" + key + bytes([it.role - 1, bool(it.public_key), *it.public_key])
         case "register_approver":
-            return b"\x48" + u64(it.key) + sized(it.hash, DIGEST_BYTES) + sized(it.public_key, 32) + sized(it.proof, 64)
+            return (
+                b"\x48"
+                + u64(it.key)
+                + sized(it.hash, DIGEST_BYTES)
+                + sized(it.public_key, 32)
+                + sized(it.proof, 64)
+            )
         case "set_policy" if it.approvals <= 16:
             return bytes([0x47, it.requires_signatures, it.approvals])
         case "revoke_key":
