@@ -5,21 +5,31 @@ use kestrel_client::{Error, Freshness};
 use kestrel_types::{FILE_HASH_BITS, FILE_NAMES_MAX, Header, NAMES_CLIENT, RulesVersion, Seq};
 
 use super::{Run, claim};
+use crate::PaymentFile;
 
 const HOUR_US: u64 = 3_600_000_000;
 const DAY_US: u64 = 24 * HOUR_US;
 /// Equal rows count as a copy for less than a day, so that a daily file may come some hours early.
-const COPY_WITHIN_US: u64 = 20 * HOUR_US;
+pub(super) const COPY_WITHIN_US: u64 = 20 * HOUR_US;
+
+impl PaymentFile {
+    fn is_customers(&self) -> bool {
+        self.is_csv() || self.format.starts_with("pain.001")
+    }
+
+    /// Whether nothing else tells it from a file with equal rows.
+    pub(super) fn has_only_its_name(&self) -> bool {
+        self.is_customers() && self.items.iter().all(|it| it.origin.source.is_made())
+    }
+}
 
 impl Run<'_> {
     /// Whether the file may claim its name. If this `is_first` of its versions, it is [`Error::TooOld`] where the file did so
     /// before the retained history.
     pub(super) async fn is_no_copy(&mut self, is_first: bool) -> Result<bool, Error> {
         let file = self.file;
-        let lacks_ids = || file.items.iter().map(|it| it.origin.source.is_made());
         // Banks send each other too many messages to remember, and two customers' payments may well be equal.
-        let is_customers = file.is_csv() || file.format.starts_with("pain.001");
-        if !is_customers && !lacks_ids().any(|it| it) {
+        if !file.is_customers() && !file.items.iter().any(|it| it.origin.source.is_made()) {
             return Ok(true);
         }
         let (newest, _) = self.client.header(None).await?;
@@ -28,12 +38,12 @@ impl Run<'_> {
             self.remember_name().await?;
         }
         let must_be_new = is_first && !file.is_again;
-        if !lacks_ids().any(|it| it) {
+        if !file.items.iter().any(|it| it.origin.source.is_made()) {
             return Ok(true);
-        } else if must_be_new && self.has_recorded_row().await? {
+        } else if must_be_new && (self.has_recorded_row().await? || self.is_old_copy().await?) {
             return Ok(false);
         }
-        Ok(!is_customers || self.claim_content(&newest, must_be_new).await?)
+        Ok(!file.is_customers() || self.claim_content(&newest, must_be_new).await?)
     }
 
     /// Whether another file has sent a row that has an id of its own. It may then have sent those that have none.
