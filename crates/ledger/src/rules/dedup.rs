@@ -5,12 +5,15 @@
 //!
 //! A range can be forgotten only if its numbers stay barred. So the operator frees ranges by
 //! *retiring* clients, which bars all their numbers, used or not, with one row for a whole span.
-//! The one exception is the client that remembers the names of a member's newest files.
+//! The client that remembers the names of a member's newest files bars its own old numbers, as new ones come.
+//!
+//! The operator has no limit, so that none can stand in the way of a correction. From rules 5 on each of its keys has
+//! one instead, for what it sends without the operator's whole authority. So a stolen key uses up only its own.
 
 use std::collections::BTreeSet;
 
 use kestrel_types::{
-    Batch, ClientId, Effect, FILE_HASH_BITS, FILE_NAMES_MAX, LATE_CLIENT, MemberId, Operation,
+    Admin, Batch, ClientId, Effect, FILE_HASH_BITS, Identity, LATE_CLIENT, MemberId, Operation,
     Refusal, RulesVersion, Seq,
 };
 
@@ -19,6 +22,9 @@ use crate::{
     rows::{RangeRow, RetirementRow},
     storage::Slot,
 };
+
+/// The most ranges that count against one of the operator's keys.
+const KEY_RANGES_MAX: u32 = 16_384;
 
 impl Rules<'_> {
     /// The slot of the client's highest range.
@@ -51,6 +57,17 @@ impl Rules<'_> {
     pub(crate) fn is_used(&self, client: ClientId, Seq(seq): Seq) -> bool {
         let ranges = &self.state.ranges;
         ranges.slots().at_or_below(client, seq).is_some_and(|slot| seq <= ranges[slot].last)
+            || self.is_old_file(client, Seq(seq))
+    }
+
+    /// Whether the number may have been forgotten. The history's indexes rely on no number being recorded twice.
+    #[inline]
+    fn is_old_file(&self, client: ClientId, seq: Seq) -> bool {
+        client.has_file_names()
+            && self.version >= RulesVersion::V5
+            && self
+                .highest_range(client)
+                .is_some_and(|it| seq.is_old_file(Seq(self.state.ranges[it].last)))
     }
 
     #[inline]
@@ -81,6 +98,12 @@ impl Rules<'_> {
         verdicts.reduce(Result::or).unwrap_or(Err(Refusal::InvalidClients))
     }
 
+    /// Whether it retires only clients that are retired, and so just frees their ranges.
+    pub(super) fn bars_no_more(&self, admin: &Admin) -> bool {
+        matches!(*admin, Admin::RetireClients { member, first, last }
+            if self.span_of(member, first).is_some_and(|span| last <= span.last))
+    }
+
     /// The retired span that has this client.
     fn span_of(&self, member: MemberId, number: u64) -> Option<RetirementRow> {
         let (spans, client) = (&self.state.retirements, ClientId { member, number });
@@ -93,6 +116,7 @@ impl Rules<'_> {
             member,
             first: self.span_of(member, first.saturating_sub(1)).map_or(first, |below| below.first),
             last: self.span_of(member, last.saturating_add(1)).map_or(last, |above| above.last),
+            checksum: 0,
         }
     }
 
@@ -120,7 +144,31 @@ impl Rules<'_> {
             self.state.ranges.swap_remove(self.state.ranges.slots().by_first[key]);
         }
         self.state.edit_member(member).ranges -= freed.len() as u32;
+        if member == MemberId::OPERATOR {
+            // A range does not say which key started it.
+            let keys = (0..).zip(self.state.keys.rows()).filter(|(_, key)| key.ranges > 0);
+            for slot in Vec::from_iter(keys.map(|(slot, _)| slot)) {
+                self.charge(Some(slot), -(freed.len() as i32));
+            }
+        }
         Ok(())
+    }
+
+    fn charge(&mut self, key: Option<Slot>, ranges: i32) {
+        if let Some(key) = key.map(|slot| self.state.keys.edit(slot)) {
+            key.ranges = key.ranges.saturating_add_signed(ranges);
+        }
+    }
+
+    /// Whether the batch's key may start no range for the request `at` this position. It can always give itself up.
+    fn is_key_at_limit(&self, batch: &Batch, at: usize) -> bool {
+        let sender @ Identity { member, key } = batch.sender();
+        let resigns = || {
+            matches!(&batch.requests[at].operation, Operation::Admin(it) if **it == Admin::RevokeKey { member, key })
+                && self.state.can_meet(self.globals.policy, Some(sender))
+        };
+        let charged = self.authority.charged_key.map(|slot| self.state.keys[slot].ranges);
+        charged >= Some(KEY_RANGES_MAX) && !resigns()
     }
 
     /// Whether the requests of a batch count on from the one `at` this position up to a used number. Then the
@@ -155,10 +203,11 @@ impl Rules<'_> {
     #[inline(never)]
     fn use_number_out_of_order(&mut self, batch: &Batch, at: usize) -> Result<(), Effect> {
         let (client, Seq(seq)) = (batch.client, batch.requests[at].seq);
+        let is_old = self.is_old_file(client, Seq(seq));
         let ranges = &mut self.state.ranges;
         let starts = &ranges.slots().by_first;
         let before = ranges.slots().at_or_below(client, seq);
-        if before.is_some_and(|slot| seq <= ranges[slot].last) {
+        if is_old || before.is_some_and(|slot| seq <= ranges[slot].last) {
             return Err(Effect::Duplicate);
         }
         let below = before.filter(|slot| ranges[*slot].last + 1 == seq);
@@ -172,16 +221,25 @@ impl Rules<'_> {
                 (joined.last, joined.id_sum) = (last, joined.id_sum.wrapping_add(id_sum));
                 ranges.swap_remove(above);
                 self.state.edit_member(client.member).ranges -= 1;
+                self.charge(self.authority.charged_key, -1);
             }
             (None, None) => {
                 let has_room = require_room(ranges).is_ok();
                 let member = self.state.member_row(client.member);
-                let is_at_limit = member.ranges >= member.limits.ranges_max;
+                let is_at_limit =
+                    member.ranges >= member.limits.ranges_max || self.is_key_at_limit(batch, at);
                 if !has_room || is_at_limit && !self.joins_a_range(batch, at) {
                     return Err(Effect::OverBound);
                 }
                 self.state.edit_member(client.member).ranges += 1;
-                self.state.ranges.push(RangeRow { client, first: seq, last: seq, id_sum: 0 });
+                self.charge(self.authority.charged_key, 1);
+                self.state.ranges.push(RangeRow {
+                    client,
+                    first: seq,
+                    last: seq,
+                    id_sum: 0,
+                    checksum: 0,
+                });
                 if client.has_file_names() && self.version >= RulesVersion::V5 {
                     self.forget_old_files(client, Seq(seq));
                 }
@@ -190,17 +248,13 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// Files that are sent at once can have the same count, so each new one frees up to two old ones. A number with no
-    /// count stands for no file, and stays.
+    /// Files that are sent at once can have the same count, so each new one frees up to two old ones.
     #[cold]
     fn forget_old_files(&mut self, client: ClientId, newest: Seq) {
         for _ in 0..2 {
             let ranges = &mut self.state.ranges;
             let mut files = ranges.slots().by_first.range((client, 1 << FILE_HASH_BITS)..);
-            let is_old = |it: &RangeRow| {
-                it.client == client
-                    && Seq(it.last).file_count() + FILE_NAMES_MAX <= newest.file_count()
-            };
+            let is_old = |it: &RangeRow| it.client == client && Seq(it.last).is_old_file(newest);
             let oldest = files.next().map(|(_, slot)| *slot);
             let Some(slot) = oldest.filter(|it| is_old(&ranges[*it])) else { return };
             ranges.swap_remove(slot);
