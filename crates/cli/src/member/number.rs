@@ -32,7 +32,8 @@ const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
 #[command(next_help_heading = "Numbering")]
 pub(super) struct Numbering {
     /// Your id for the payment, such as a UETR. It is paid at most once, so the command is safe to
-    /// repeat, and needs no --client or --seq. Of the operator's commands, only an issue takes one.
+    /// repeat with the same --since, and needs no --client or --seq. Of the operator's commands, only
+    /// an issue takes one.
     #[arg(id = "payment_id", long = "id", global = true, value_name = "UUID")]
     id: Option<PaymentId>,
     /// Your number for the client that sends.
