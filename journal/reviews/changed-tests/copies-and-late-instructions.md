@@ -24,4 +24,9 @@ A second reader compared each case with its old form, and ran none. Every sum th
 
 The last repeats of `clearing_day_outlasts_three_lost_sites.py` have `--again` too. On busy cores all four killed runs of its first payroll could end before claiming its name, and that payroll was then rightly taken for a copy of the second. The sums that it demands are unchanged, and a name that is known ignores the option.
 
-Later, `second_customer_is_refused_after_the_previous_release.py` also came to need `--again`, since it sends a refused message's rows under a new name. Nobody else has read that change.
+Later, `second_customer_is_refused_after_the_previous_release.py` also came to need `--again`, since it sends a refused message's rows under a new name.
+
+A third reader checked those two changes against the code, and ran neither.
+
+- **The clearing day is as strict about money.** Only `copies.rs` reads the option, and only for a name that is new, so a row that was paid twice still breaks the exact sum. The case no longer shows that a repeat needs no option. The file cases that do not set `means_copies` do.
+- **The second customer's case shows a weaker promise.** Its rows were never paid, and the first refusal advises only a new name. A user who follows that advice is refused once more, and only then told of `--again`. The known issues name both steps.
