@@ -39,11 +39,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | partly fixed |
 | [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
-| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
-| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
-| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
 | [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
@@ -55,7 +53,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
-| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | partly fixed |
 | [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
 
 ## Backup
@@ -698,8 +696,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A change to prefunded forgot the debt of a credit that was paid out](rules/change-to-prefunded-forgets-a-debt.md) | fixed |
 | [A close overtook the record of a payout](rules/close-overtakes-a-record.md) | fixed |
 | [One member's expiries kept another's money reserved](rules/expiries-wait-behind-another-member.md) | fixed |
+| [A forgotten number of the files' client is used again](rules/forgotten-file-number-is-used-again.md) | fixed |
+| [A logbook cannot suspend a member while the date is in doubt](rules/logbooks-setting-waits-for-the-date.md) | fixed |
 | [K4: A credit was settled and withdrawn too, in a currency with no model](rules/no-model-pays-twice.md) | fixed |
 | [The operator's feed asked it to pay out its own settlement](rules/operator-is-asked-to-pay-its-own-settlement.md) | fixed |
+| [A credit that rules 4 left in a second account is spent](rules/paid-out-credit-in-a-second-account.md) | fixed |
 | [A prefunded close freed no cap beside an unlimited overdraft](rules/prefunded-close-needs-room.md) | fixed |
 | [The remedy for a currency with no model invited a second payout](rules/remedy-invites-a-second-payout.md) | fixed |
 | [A credit that backed a reservation was paid out](rules/reserved-credit-is-paid-out.md) | fixed |
@@ -729,7 +730,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
-| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
 | [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
@@ -740,10 +741,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [The next observer got the key that an order had removed](security/next-observer-gets-a-removed-key.md) | fixed |
-| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
+| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | fixed |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
-| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
+| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
 | [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
@@ -904,7 +905,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
 | [A cursor from a lost block passed after a backup of 0.1.0 was restored](upgrades/cursor-passes-an-old-backup.md) | fixed |
 | [An emptied replica of a restored migration called new ids too old](upgrades/emptied-replica-calls-new-ids-too-old.md) | fixed |
-| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | partly fixed |
 | [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
 | [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | fixed |

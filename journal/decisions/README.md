@@ -93,6 +93,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Old archives, other buckets, and a machine's limits](old-archives.md) | Each time limit covers a step of fixed size, each caller lists only the part of the archive that it needs, and the scrub keeps a position in each copy. The layout of blocks and snapshots is unchanged. |
 | [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
 | [One machine that lags, hangs or is rebuilt](one-machine-fails.md) | Only an overload is slowed for a straggler. A replica whose executor or disk has hung for 200 ms stops serving and hands over. Bulk takes what payments leave of a link. A national rebuild takes about four minutes by arithmetic, and has not been run. With seven replicas on one disk, a rebuild at the daily peak still misses its target by seconds. |
+| [Orders for what cannot be undone](orders-for-what-cannot-be-undone.md) | Under rules 5, raising the floor, retiring clients and confirming the date take an order where approvals are required. An archiver's key, the withdrawal of one order and the freeing of retired ranges do not. |
 | [What binds spreading and failover on real processes](paces-on-busy-machines.md) | At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers, which has gained only in simulation. Five latency targets are still missed. |
 | [Packages, and one JSON form](packages.md) | debhelper packs the release binary into two Debian packages that restart nothing and own no data. The containers are tested without an engine. The command line writes the contract's messages as its JSON. |
 | [The parties of a message, as details](parties-in-details.md) | Each ISO 20022 transaction goes into its payment's details as canonical JSON of its elements. No schema is applied when it is sent, and the payee's message is fitted to one. |

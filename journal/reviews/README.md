@@ -28,6 +28,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [The new fault seeds of release 0.3.0](new-seeds-of-release-0-3.md). The failures showed six new bugs. One lets a restored machine go unnoticed, one ends holds late, and four stall or restart a sound replica. Results differed only after a machine was restored with its memory. Five failures are not explained.
 - [The new fault seeds of release 0.4.0](new-seeds-of-release-0-4.md). Of 200,000 new seeds, eight failed. Three show two new bugs, of which one stalls and one refuses a start and is not explained. Two are a known bug, and three are stated limits. None showed a lost payment or a wrong answer.
 - [A review of observers and the data path](observers-and-the-data-path.md). Three defects were fixed: no observer could start in a restored cluster, one went on trusting a removed source, and one message could take about a hundred megabytes.
+- [Promises that the shorter manual lost](promises-that-the-manual-lost.md). Of 39 promises that were weaker or gone in the manual of 0.4.0, those that the product keeps are back. Each of 29 contradictions is ended, or is an open bug.
 - [A review of the tree for balance proofs, and of the fixes at the edge](review-of-balance-proofs.md).
 - [A review of the changes for crowds](review-of-crowds.md). A client whose nearest replicas were down could wait 12 s to redial the others, and an election left a long send interval behind. Both are fixed.
 - [A second review of the last fixes to flow control and spreading](review-of-flow-and-spreading.md). Neither fix can lose or change a transfer. Four defects of latency or memory were fixed, and three small costs remain.

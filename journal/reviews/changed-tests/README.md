@@ -70,6 +70,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for the one floor](one-floor.md).
 - [Tests that changed with the command line's JSON](one-json-form.md). Tests that read `--json` follow its new names and its numbers in strings. The migration test translates the answers that release 0.1.0 recorded.
 - [Schemathesis and the open schemas of answers](open-answers.md).
+- [Tests that now send an order](orders-for-what-cannot-be-undone.md).
 - [Changed tests: other tests](other-early-tests.md).
 - [Tests that changed when messages began to carry their parties](parties-in-files.md).
 - [The set-up of a case paused leaders too briefly to cause elections](pauses-that-cause-no-election.md).
@@ -120,6 +121,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The scenario of unconfigured links also runs seed 0](unconfigured-links-on-two-seeds.md).
 - [The oracle of elapsed time, before a ledger's first date](undated-blocks.md). A block without a date need count no time, and must have no open hold.
 - [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
+- [The changes of release 0.4.0's tests that had no review](unreviewed-changes-of-release-0-4.md). What an audit found weaker is restored, or has an expected failure. Three unit tests are sound. The storm's judge has one excuse that is too wide, which its traffic did not reach.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).
 - [Whole files on a thin line](whole-files-on-a-thin-line.md).
