@@ -49,7 +49,7 @@ impl Layout {
     }
 
     pub(crate) fn revocations(&self) -> PathBuf {
-        self.0.join("revocations")
+        self.0.join(kestrel_server::revocations::REVOCATIONS_FILE)
     }
 
     pub(crate) fn keys(&self) -> PathBuf {

@@ -14,7 +14,6 @@ mod init;
 mod key;
 mod layout;
 mod limits;
-mod lists;
 mod logging;
 mod member;
 mod migrate;

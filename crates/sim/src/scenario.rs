@@ -263,6 +263,8 @@ fn draw_options(rng: &mut Rng) -> Options {
             bytes_per_second: rng.pick(&[4 << 10, 64 << 10, 16 << 20]),
             slice_bytes: rng.pick(&[64, 256 << 10]),
             window_bytes: rng.pick(&[1, 4 << 20, 4 << 20]),
+            // No disk is forged here, and the operator of a recovery vouches for each.
+            trusted_unsealed: kestrel_types::ReplicaSet::first(kestrel_types::REPLICA_IDS),
             ..SnapshotOptions::default()
         },
         history: HistoryOptions {

@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, fs};
 
 use anyhow::Result;
+use kestrel_server::lists;
 
-use crate::{layout::Layout, lists};
+use crate::layout::Layout;
 
 /// The name by which a location is known from any working directory.
 fn full_name(location: &str) -> String {
@@ -26,5 +27,6 @@ pub(crate) fn read(
 }
 
 pub(super) fn add(layout: &Layout, locations: &[String]) -> Result<()> {
-    lists::add(&layout.archives(), locations.iter().map(|it| full_name(it)))
+    lists::add(&layout.archives(), locations.iter().map(|it| full_name(it)))?;
+    Ok(())
 }

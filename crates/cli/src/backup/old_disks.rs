@@ -11,15 +11,15 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    Batch, BlockId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId, Operation,
-    Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
+    Batch, BlockId, ClusterId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId,
+    Operation, Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
 };
 
 use super::coverage::Coverage;
 use crate::{
     layout::Layout,
     output::note,
-    revocations::{added_by, revoked_by},
+    revocations::{ExactKey, Listed, Revocations, added_by, revoked_by},
 };
 
 /// The data directory of one of the old cluster's replicas.
@@ -134,6 +134,19 @@ pub(super) fn later_revocations(
         })
     };
     changes.revoked.into_iter().filter(|it| !is_of_namesake(it)).map(|(id, _)| id).collect()
+}
+
+/// The keys in the lists that the old replicas keep beside their settings.
+pub(super) fn listed_revocations(old: &Layout, cluster: ClusterId) -> Vec<ExactKey> {
+    let mut listed = Listed::default();
+    for id in (0..REPLICA_IDS as u8).map(ReplicaId) {
+        let list = Revocations(Layout(old.replica(id)).revocations(), cluster);
+        match list.bytes(0, u64::MAX) {
+            Ok(bytes) => listed.merge(Listed::of_replica(&bytes, cluster)),
+            Err(error) => note(format_args!("cannot read {}: {error}", list.0.display())),
+        }
+    }
+    listed.keys
 }
 
 #[derive(Default)]

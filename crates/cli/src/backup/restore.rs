@@ -108,7 +108,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     }
     let warrant = args.warrant.given()?;
     let dropped = DroppedKeys::load(&args.old.layout());
-    let mut revoked = Revocations(args.old.layout().revocations(), old.cluster).read()?;
+    let mut revoked = Revocations(args.old.layout().revocations(), old.cluster).read()?.keys;
     let old_tags = Vec::from_iter(
         old.timeline
             .unwrap_or_default()
@@ -223,6 +223,11 @@ fn add_later_revocations(
     for id in old_disks::later_revocations(old, end, stored) {
         let key = stored(id).map(|it| ExactKey { id, fingerprint: it.credential.fingerprint() });
         revoked.extend(key.filter(|it| !revoked.contains(it)));
+    }
+    for key in old_disks::listed_revocations(old, end.cluster) {
+        if !keys_in_force(ledger, &[key]).is_empty() && !revoked.contains(&key) {
+            revoked.push(key);
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use kestrel_api::handover;
 use kestrel_api::{json::encode, pb};
 use kestrel_client::{Error, Profile, ReplicaProfile};
 use kestrel_server::HANDOVERS_FILE;
+use kestrel_server::lists;
 use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster, RulesVersion};
 use serde_json::{Value, json};
 
@@ -17,7 +18,7 @@ use super::{
     roster::Holders,
     session::{Connection, Session},
 };
-use crate::{certificate, dropped::DroppedKeys, layout::Layout, lists, output::show};
+use crate::{certificate, dropped::DroppedKeys, layout::Layout, output::show};
 
 pub(super) const KEY_FILE: &str = "signing.key";
 

@@ -23,7 +23,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::{
     layout::{DEV_DIR, Layout},
     output::{note, show},
-    revocations::{ExactKey, Revocations, revoked_by},
+    revocations::{ExactKey, Revocations, list_final_blocks, revoked_by},
     token_key::TokenFile,
 };
 
@@ -284,7 +284,7 @@ impl Session {
         if ids.contains(&self.client.identity()) {
             let list = async {
                 let (newest, _) = self.client.header(None).await?;
-                self.revocations.add_final_blocks(&self.client, newest.height).await
+                list_final_blocks(&self.revocations, &self.client, newest.height).await
             };
             _ = tokio::time::timeout(EXPLAIN_AFTER, list).await;
         }
@@ -321,7 +321,7 @@ impl Session {
         };
         self.list(key);
         // Without these, a recovery only asks about more of the key's requests.
-        let blocks = self.revocations.add_final_blocks(&self.client, decision.place.height);
+        let blocks = list_final_blocks(&self.revocations, &self.client, decision.place.height);
         _ = tokio::time::timeout(EXPLAIN_AFTER, blocks).await;
     }
 
@@ -335,7 +335,7 @@ impl Session {
     }
 
     fn list(&self, key: Result<ExactKey>) {
-        if let Err(error) = key.and_then(|key| self.revocations.add(&[key])) {
+        if let Err(error) = key.and_then(|key| Ok(self.revocations.add(&[key])?)) {
             note(format_args!("keep a record of this revocation, in case of a restore: {error:#}"));
         }
     }

@@ -12,28 +12,28 @@ use futures_util::future::join_all;
 use kestrel_api::pb::SetClosedRequest;
 use kestrel_client::set_replica_closed;
 use kestrel_server::{lockout_order, mark_ordered};
-use kestrel_types::{KeyId, MemberId, MemberKey, ReplicaId, Timeline};
+use kestrel_types::{Identity, KeyId, MemberId, MemberKey, ReplicaId, Timeline};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
 use super::{
     CALL_TIMEOUT, Replicas,
     mandate::{operator_key, subject},
-    plan::Disk,
     report::NEW_PROFILE,
     stored_keys::KeyStanding,
 };
 use crate::{
     layout::Layout,
     output::{note, show},
-    revocations::report_lost,
+    revocations::{name, parse_ids},
     warrant::WarrantOptions,
 };
 
 #[derive(clap::Args)]
 #[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
     the restore or the recovery has lost. That includes the members' own revocations. The command repeats \
-    only the revocations that `revocations` in --dir lists. It is safe to run this again.")]
+    only the revocations that `revocations` lists, in --dir or on a replica. It opens nothing while a listed key or a \
+    removed observer is back that it cannot remove itself. It is safe to run this again.")]
 pub(crate) struct OpenArgs {
     /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
     #[arg(long)]
@@ -44,8 +44,19 @@ pub(crate) struct OpenArgs {
     /// The operator's key that the closed cluster honours, and to which any order is given [default: keys/operator.key in --dir]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// Open although this revoked key of the operator's is in force again, as when too few approvers are left to
+    /// revoke it. Its holder can then read everything, and act.
+    #[arg(long, value_name = "0:KEY", value_parser = parse_key)]
+    with_key: Vec<Identity>,
+    /// Open although a removed observer may be back. It can then read everything.
+    #[arg(long)]
+    with_removed_observers: bool,
     #[command(flatten)]
     warrant: WarrantOptions,
+}
+
+fn parse_key(text: &str) -> Result<Identity> {
+    parse_ids(text).context("give the ids of the operator and its key, such as 0:2")
 }
 
 pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
@@ -58,6 +69,26 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     let unrevoked =
         replicas.repeat_lost_revocations(&layout, args.key.as_deref(), deadline).await?;
     let removed = replicas.repeat_lost_removals(&layout, args.key.as_deref()).await;
+    let mut obstacles = String::new();
+    for id @ Identity { member, key } in unrevoked.iter().filter(|it| !args.with_key.contains(it)) {
+        obstacles += &format!(
+            "\n  The operator's key {} was revoked, and is IN FORCE AGAIN. Run `kestrel member keys revoke {member} {key}`, \
+             with --propose FILE if that takes an order. If it is the last full key, or an approver that the threshold \
+             needs, first add another. To open with it in force, add --with-key {member}:{key}.",
+            name(&[*id])
+        );
+    }
+    if let Some(error) = removed.as_ref().err().filter(|_| !args.with_removed_observers) {
+        obstacles += &format!(
+            "\n  An observer that you have removed may be back: {error:#}. See `kestrel observer list`, and run `kestrel \
+             observer remove`, with --propose FILE if that takes an order. To open all the same, add \
+             --with-removed-observers."
+        );
+    }
+    ensure!(
+        obstacles.is_empty(),
+        "this run has opened nothing, since the members' payments would be exposed. Run it again after this:{obstacles}"
+    );
     // An open replica takes the ledger's approvers, and may then refuse this order.
     let known = replicas.serving_timeline().await;
     let opened = replicas.set_closed(&layout, None).await;
@@ -75,8 +106,11 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     if replicas.note_timeline(&layout, &timeline)? {
         text += NEW_PROFILE;
     }
-    report_lost(&unrevoked, &mut summary, &mut text);
-    // An observer moves no money, so this failure keeps no member out.
+    if !unrevoked.is_empty() {
+        summary["revived_keys"] = unrevoked.iter().map(|key| name(&[*key])).collect();
+        text +=
+            &format!("\n\nThese keys of the operator's are still IN FORCE: {}.", name(&unrevoked));
+    }
     if let Err(error) = removed {
         summary["observers_error"] = format!("{error:#}").into();
         text += &format!(
@@ -113,9 +147,14 @@ impl Replicas {
         };
         let key = operator_key(layout, named)?;
         if !is_lost(&key).await? {
-            let honours_another = |it: &Disk| it.only_key.is_some_and(|id| id != key.identity.key);
-            if self.warrant.is_some()
-                && self.ask_all().await.iter().flatten().any(honours_another)
+            let disks = self.ask_all().await;
+            let honoured = disks.iter().flatten().filter_map(|it| it.only_key);
+            let others = honoured.filter(|id| *id != key.identity.key);
+            let others =
+                Vec::from_iter(others.map(|key| Identity { member: MemberId::OPERATOR, key }));
+            // Without an order, only a key that can no longer act gives way to the named one.
+            if !others.is_empty()
+                && (self.warrant.is_some() || self.are_revoked(&others).await?)
                 && !self.is_any_open().await
             {
                 self.close(layout, named).await?;
@@ -144,6 +183,11 @@ impl Replicas {
             ));
         }
         Ok(older)
+    }
+
+    async fn are_revoked(&self, ids: &[Identity]) -> Result<bool> {
+        let replica = self.furthest_serving(Instant::now() + CALL_TIMEOUT).await?;
+        Ok(self.stored_keys(replica, ids).await?.iter().all(|it| !it.in_force))
     }
 
     /// The newest timeline in which a replica serves.

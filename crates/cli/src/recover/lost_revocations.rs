@@ -1,12 +1,16 @@
 //! Keys that a recovery or a restore has brought back. `kestrel open` revokes them first.
 //!
-//! Each run compares the whole [list](crate::revocations) with the ledger, so none depends on an earlier one.
+//! Each run compares all the [lists](crate::revocations) with the ledger, so none depends on an earlier one.
 
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use kestrel_api::pb;
 use kestrel_client::{Client, Error, Freshness, Options};
-use kestrel_types::{Admin, Identity, MemberId, MemberKey, Operation, Outcome, Seq};
+use kestrel_types::{
+    Admin, Identity, MemberId, MemberKey, Operation, Outcome, RecoveryOrder, ReplicaId, Seq,
+};
 use serde_json::Value;
 use tokio::time::Instant;
 
@@ -14,8 +18,11 @@ use super::{CALL_TIMEOUT, Replicas, stored_keys::KeyStanding};
 use crate::{
     layout::Layout,
     output::note,
-    revocations::{ExactKey, Revocations, name, report_lost},
+    revocations::{ExactKey, Listed, Revocations, name, report_lost},
 };
+
+/// Room for a million keys.
+const LIST_BYTES_MAX: usize = 256 << 20;
 
 impl Replicas {
     /// The cluster serves by now, and `open` looks again, so a failure is only reported.
@@ -75,7 +82,7 @@ impl Replicas {
         };
         revoke.await.with_context(|| {
             format!(
-                "the keys {}, which {} lists, may be in force again, so nothing was opened. Name the key that \
+                "the keys {}, which {} or a replica lists, may be in force again, so nothing was opened. Name the key that \
                  the closed cluster honours with --key, or revoke them yourself",
                 name(&ids(&revived)),
                 path.display()
@@ -83,9 +90,41 @@ impl Replicas {
         })
     }
 
+    /// What the directory lists, and each replica that answers. Neither `recover` nor `open` succeeds without all.
+    pub(super) async fn listed_revocations(&self, layout: &Layout) -> Result<Listed> {
+        let mut listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
+        let ids = self.keys.ids();
+        for (id, list) in ids.iter().zip(join_all(ids.iter().map(|id| self.list_of(id))).await) {
+            match list {
+                Ok(bytes) => listed.merge(Listed::of_replica(&bytes, self.profile.cluster)),
+                Err(error) if self.call(id, &RecoveryOrder::default()).await.is_ok() => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(listed)
+    }
+
+    async fn list_of(&self, id: ReplicaId) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        loop {
+            let question = pb::RecoverRequest {
+                read_revocations: Some(bytes.len() as u64),
+                ..self.request(id, &RecoveryOrder::default())
+            };
+            let page = self.send(id, question).await?.revocations;
+            if page.is_empty() {
+                return Ok(bytes);
+            }
+            bytes.extend(page);
+            ensure!(bytes.len() <= LIST_BYTES_MAX, "the `revocations` of replica {id} has no end");
+        }
+    }
+
     /// The listed keys that are in force.
     async fn revived_keys(&self, layout: &Layout, deadline: Instant) -> Result<Vec<ExactKey>> {
-        let listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
+        let listed = self.listed_revocations(layout).await?.keys;
         if listed.is_empty() {
             return Ok(listed);
         }

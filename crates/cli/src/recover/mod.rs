@@ -62,6 +62,9 @@ const STANDSTILL: Duration = Duration::from_secs(1);
 const VOTERS_CHANGED: &str = "\n\nThe best log ended in a change of the voters, which has now taken effect. \
     The new voters are closed too. After `kestrel open`, run that \
     `kestrel roster change` again, to update the profile.";
+const MAY_BE_UNSEALED: &str = " If the logs of the emptied replicas name `storage.trust_snapshot_of`, the only \
+    snapshot that leads on has no certified seal, and may be forged. See \"What `recover` may report\" in \
+    docs/runbooks.md";
 const UNCLOSED: &str = "the ledger is recovered. But if its best log ended in a change of the voters, the new \
     ones may be open to members";
 
@@ -95,7 +98,7 @@ pub(crate) struct Args {
     /// requests, which the recovery would execute, and `kestrel open` revokes it again. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<uncertified::NamedKey>,
-    /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` in --dir lists.
+    /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` lists in --dir or on a replica.
     #[arg(long, conflicts_with = "keep")]
     cut: bool,
     /// Execute the uncertified requests of the revoked keys all the same.
@@ -128,10 +131,6 @@ impl Args {
 
 pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
-    ensure!(
-        !(args.cut || args.keep) || !args.revoked.is_empty() || layout.revocations().exists(),
-        "--cut and --keep apply to revoked keys: name each with --revoked"
-    );
     if let Some(proposed) =
         args.warrant.propose(|| mandate::subject(&layout, args.key.as_deref()), as_json)?
     {
@@ -140,6 +139,13 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let mut replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
+    ensure!(
+        !(args.cut || args.keep)
+            || !args.revoked.is_empty()
+            || layout.revocations().exists()
+            || !replicas.listed_revocations(&layout).await?.keys.is_empty(),
+        "--cut and --keep apply to revoked keys: name each with --revoked"
+    );
     if let Some(confirmed) = args.continue_from
         && let Plan::Branch { best, timeline } = replicas.plan(&disks)?
     {
@@ -191,8 +197,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             ensure_height(&disks, confirmed, effect)?;
             let order =
                 replicas.order(&disks, (best, timeline), &uncertified, &args, effect).await?;
-            // The cut may drop a key's own revocation.
-            Revocations(layout.revocations(), replicas.profile.cluster).add(&uncertified.named)?;
+            // The cut may drop a key's own revocation, and a replica may yet lose its list.
+            Revocations(layout.revocations(), replicas.profile.cluster)
+                .add(&uncertified.to_list)?;
             let mut text = uncertified.executed() + &aftermath(height, is_fork, &args);
             if let Some(kept) = order.cut_through.and(order.timeline.branch_points.last()) {
                 summary["cut_after"] = kept.height.0.into();
@@ -525,8 +532,9 @@ impl Replicas {
             if is_void || Instant::now() >= deadline {
                 bail!(
                     "the cluster does not serve yet, and {told} of {} replicas have been told. See \
-                     `kestrel status`, and run this command again",
-                    disks.len()
+                     `kestrel status`, and run this command again.{}",
+                    disks.len(),
+                    if is_void || told < disks.len() { "" } else { MAY_BE_UNSEALED }
                 );
             }
             sleep(POLL_INTERVAL).await;
@@ -549,6 +557,7 @@ impl Replicas {
             read_after: order.read_after.map(|height| height.0),
             cut_only: order.cut_only.as_deref().map(Into::into),
             read_keys: None,
+            read_revocations: None,
         }
     }
 

@@ -24,11 +24,15 @@ impl Replicas {
         keys: &[ExactKey],
         deadline: Instant,
     ) -> Result<Vec<(ExactKey, KeyStanding)>> {
+        self.standings(self.furthest_serving(deadline).await?, keys).await
+    }
+
+    pub(super) async fn furthest_serving(&self, deadline: Instant) -> Result<ReplicaId> {
         loop {
             let mut answers = self.ask_all().await;
             let serving = answers.iter().flatten().filter(|it| it.is_serving);
             if let Some(disk) = serving.max_by_key(|it| (it.timeline.first_term, it.final_height)) {
-                return self.standings(disk.replica, keys).await;
+                return Ok(disk.replica);
             }
             if answers.iter().all(Result::is_err) {
                 answers.swap_remove(0)?;

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     layout::Layout,
     member::{describe_request, session::read_key},
-    revocations::{ExactKey, Revocations, added_by, parse_ids},
+    revocations::{ExactKey, added_by, parse_ids},
 };
 
 /// The text lists this many requests in a row. The JSON has them all.
@@ -59,8 +59,8 @@ pub(super) struct Uncertified {
     batches: Vec<Ordered>,
     /// The keys that a cut leaves out, each in the blocks above its height.
     pub(super) revoked: Vec<(Identity, Height)>,
-    /// The keys that `--revoked` names, as far as the best disk identifies them.
-    pub(super) named: Vec<ExactKey>,
+    /// The keys that `--revoked` names, as far as the best disk identifies them, and the listed ones that are in force.
+    pub(super) to_list: Vec<ExactKey>,
 }
 
 struct Ordered {
@@ -80,8 +80,8 @@ impl Replicas {
     /// Reads them from the best log. There are none to decide on unless a majority of the disks are lost,
     /// since the ledger then still has every revocation.
     ///
-    /// A key that `--revoked` names counts in all of them. One that the directory lists does not count in the
-    /// blocks that the list shows to have been final before a revocation.
+    /// A key that `--revoked` names counts in all of them. One that is only listed does not count in the
+    /// blocks that the lists show to have been final before a revocation.
     pub(super) async fn uncertified(
         &self,
         disks: &[Disk],
@@ -92,8 +92,8 @@ impl Replicas {
             return Ok(Uncertified::default());
         }
         let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
-        let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
-        let mut known_final = known_final(&list.final_blocks()?, best);
+        let listed = self.listed_revocations(&Layout(args.dir.clone())).await?;
+        let mut known_final = known_final(&listed.final_blocks, best);
         let (mut tail, mut added, mut rules) = (Vec::new(), Vec::new(), best.rules);
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
         while parent < best.log_end {
@@ -118,8 +118,10 @@ impl Replicas {
         }
         let (by_id, mut named) = split(&args.revoked);
         let mut revoked = Vec::from_iter(by_id.iter().map(|id| (*id, Height(0))));
-        let exact = [named.clone(), list.read()?].concat();
+        let (exact, mut in_force) = ([named.clone(), listed.keys].concat(), Vec::new());
         for (key, standing) in self.standings(best.replica, &exact).await? {
+            in_force
+                .extend((standing == KeyStanding::InForce && !named.contains(&key)).then_some(key));
             let is_void = standing == KeyStanding::Void
                 || standing != KeyStanding::InForce && gives_id_to_another(&batches, key);
             let entry = (key.id, if named.contains(&key) { Height(0) } else { known_final });
@@ -137,16 +139,16 @@ impl Replicas {
             self.ensure_no_rivals(disks, best, &tail).await?;
         }
         named.extend(self.identify(&by_id, best, &added).await?);
-        Ok(Uncertified { batches, revoked, named })
+        Ok(Uncertified { batches, revoked, to_list: [named, in_force].concat() })
     }
 
     /// Fails if `--revoked` names a key in force that no earlier run has listed. It is too late to list that one, since
     /// a new key may have got a lost one's id.
     pub(super) async fn ensure_named_are_listed(&self, disks: &[Disk], args: &Args) -> Result<()> {
         let (by_id, mut named) = split(&args.revoked);
-        let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
+        let listed = self.listed_revocations(&Layout(args.dir.clone())).await?.keys;
         let best = disks.iter().max_by_key(|it| (it.timeline.first_term, it.final_height));
-        let (listed, best) = (list.read()?, best.expect("there are voters"));
+        let best = best.expect("there are voters");
         named.extend(self.identify(&by_id, best, &[]).await?);
         named.retain(|key| !listed.contains(key));
         for (key, standing) in self.standings(best.replica, &named).await? {

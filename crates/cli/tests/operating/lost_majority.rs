@@ -87,6 +87,7 @@ pub(super) async fn give_order(
         cut_through: order.cut_through.map(Into::into),
         read_after: order.read_after.map(|it| it.0),
         read_keys: None,
+        read_revocations: None,
         cut_only: order.cut_only.as_deref().map(Into::into),
         warrant: None,
     };

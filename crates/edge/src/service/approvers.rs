@@ -4,11 +4,11 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_ledger::FinalState;
-use kestrel_types::{Approvers, MemberId, PublicKey, VerifyingKey};
+use kestrel_types::{Approvers, Height, MemberId, PublicKey, VerifyingKey};
 
 use super::{Service, turned_away};
 use crate::approvers::{
-    add_revoked, commanding_key, read_approvers, read_revoked, write_approvers,
+    add_revoked, commanding_key, read_approvers, read_revoked, write_approvers, write_ended,
 };
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -69,7 +69,13 @@ impl Signers {
     }
 
     /// `closed` is `None` for an open replica.
-    fn write(&self, home: &Path, before: &Self, closed: Option<Closed>) -> io::Result<()> {
+    fn write(
+        &self,
+        home: &Path,
+        at: Height,
+        before: &Self,
+        closed: Option<Closed>,
+    ) -> io::Result<()> {
         let approvers = match (closed, read_approvers(home)) {
             (Some(Closed { by_order, .. }), Ok(Some(file))) => {
                 self.amend(file, before.approvers.as_ref(), by_order)
@@ -80,7 +86,13 @@ impl Signers {
             }
             _ => self.approvers.clone(),
         };
+        if self.approvers.is_none() {
+            write_ended(home, Some(at))?;
+        }
         write_approvers(home, approvers.as_ref())?;
+        if approvers.is_some() {
+            write_ended(home, None)?;
+        }
         add_revoked(home, &self.revoked)
     }
 }
@@ -89,25 +101,30 @@ impl Service {
     /// A replica that does not serve may be far behind, so it leaves the files alone.
     pub async fn keep_approvers(self: Arc<Self>) {
         let (mut serving, mut written) = (self.serving(), None);
-        while serving.wait_for(|it| *it).await.is_ok() {
-            let Ok(signers) = self.gateway.inspect(|state, _| Signers::of(state)).await else {
-                return;
-            };
+        loop {
+            let is_serving = *serving.borrow_and_update();
+            let look = self.gateway.inspect(|state, _| (Signers::of(state), state.header().height));
+            let Ok((signers, height)) = look.await else { return };
+            self.approvers_in_state.send_replace(Some((signers.approvers.clone(), height)));
             let lockout = self.lockout();
             let closed = lockout.is_closed().then(|| Closed {
                 by_order: lockout.has_obeyed(),
                 without_approvers: lockout.is_closed_without_approvers(),
             });
             let seen = (signers, closed);
-            if written.as_ref() != Some(&seen) {
+            if is_serving && written.as_ref() != Some(&seen) {
                 let (home, (now, closed)) = (lockout.home().to_owned(), seen.clone());
                 let before = written.as_ref().unwrap_or(&seen).0.clone();
-                match tokio::task::spawn_blocking(move || now.write(&home, &before, closed)).await {
+                match tokio::task::spawn_blocking(move || now.write(&home, height, &before, closed))
+                    .await
+                {
                     Ok(Err(error)) => tracing::warn!("cannot write the file of approvers: {error}"),
                     _ => written = Some(seen),
                 }
             }
-            tokio::time::sleep(INTERVAL).await;
+            if let Ok(Err(_)) = tokio::time::timeout(INTERVAL, serving.changed()).await {
+                return;
+            }
         }
     }
 
@@ -117,7 +134,19 @@ impl Service {
         warrant: Option<&pb::Warrant>,
     ) -> Result<VerifyingKey, Problem> {
         let (own, home) = (self.gateway.identity().key().verifying_key(), self.lockout().home());
-        let key = commanding_key(home, (self.gateway.cluster(), own), warrant)?;
+        // The caller may be a stranger, who must not cause a look at the state.
+        let in_state = self
+            .approvers_in_state
+            .subscribe()
+            .wait_for(Option::is_some)
+            .await
+            .map(|it| it.clone());
+        let (mut approvers, height) =
+            in_state.ok().flatten().expect("the service holds the sender");
+        // The recovery may have brought approvals back.
+        approvers.take_if(|_| self.lockout().is_closed_without_approvers());
+        let key =
+            commanding_key(home, (self.gateway.cluster(), own), (approvers, height), warrant)?;
         if warrant.is_none() {
             return Ok(key);
         }

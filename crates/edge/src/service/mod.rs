@@ -10,6 +10,7 @@
 //! submit    single batches in, answers out
 //! submit stream  the same for a stream, in steps that a lane takes for many streams together
 //! reroutings  which streams hear first that the replicas that serve have changed
+//! revocations  the list of revoked keys that outlasts the data
 //! roster    the check of a change of the voters
 //! state     reads of the final state
 //! balances  all balances at one height
@@ -48,6 +49,7 @@ mod payments;
 mod present;
 mod readers;
 mod reroutings;
+mod revocations;
 mod roster;
 mod state;
 mod statement;
@@ -63,6 +65,7 @@ use kestrel_api::{Problem, ProblemCode};
 use kestrel_net::{arrival::Lag, budget::Budgets, usage::Usage};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::MemberKey;
+use tokio::sync::watch;
 
 pub(crate) use self::{
     access::bearer,
@@ -77,7 +80,7 @@ use self::{
     reroutings::Reroutings,
     stream_watcher::{KeysInUse, StreamWatcher},
 };
-use crate::{admission::Permit, gateway::Gateway};
+use crate::{admission::Permit, approvers::InState, gateway::Gateway};
 
 type History = HistoryReader<RealDisk>;
 
@@ -104,6 +107,8 @@ pub struct Service {
     local_checks: KeyChecker,
     current_checks: KeyChecker,
     budgets: Arc<Budgets>,
+    /// As [`Self::keep_approvers`] last saw them.
+    approvers_in_state: watch::Sender<Option<InState>>,
 }
 
 impl Service {
@@ -123,6 +128,7 @@ impl Service {
             gateway,
             keys_in_use: keys,
             budgets,
+            approvers_in_state: watch::Sender::new(None),
         })
     }
 

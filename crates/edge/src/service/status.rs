@@ -102,6 +102,10 @@ impl Service {
             ),
             None => None,
         };
+        let revocations = match request.read_revocations {
+            Some(from) => self.page_of_revocations(from).await?,
+            None => Vec::new(),
+        };
         self.gateway.replica().recover(order);
         let stranded = status.stranded.unwrap_or_default();
         Ok(pb::RecoverResponse {
@@ -118,6 +122,7 @@ impl Service {
             blocks,
             keys,
             is_archived,
+            revocations,
             only_key: self.lockout().only_key().map(|key| key.0),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
         })

@@ -110,6 +110,10 @@ impl<D: Disk> Fetch<D> {
     pub(super) fn hear(&mut self, peer: ReplicaId, reply: Reply, disk: &D) -> Result<(), Fatal> {
         match reply {
             _ if self.shunned.contains(&peer) => {}
+            // Such a peer could forge single chunks of a trusted one's snapshot, too.
+            _ if self.kinds[0] == Kind::Any && !self.options.trusted_unsealed.contains(peer) => {
+                self.pass_over(peer, &reply);
+            }
             Reply::Offer(offer) => self.hear_offer(peer, *offer, disk)?,
             Reply::Chunk { height, index, bytes } => {
                 if let Some(download) = self.download_from(peer, &[height]) {
@@ -123,6 +127,21 @@ impl<D: Disk> Fetch<D> {
             }
         }
         Ok(())
+    }
+
+    /// Counts a peer that is not trusted with an unsealed snapshot as having none.
+    fn pass_over(&mut self, peer: ReplicaId, reply: &Reply) {
+        if let Reply::Offer(offer) = reply
+            && offer.asked.1 == Kind::Any
+            && self.empty_handed.insert(peer)
+            && offer.best.is_some()
+        {
+            tracing::warn!(
+                "replica {peer} offers a snapshot that no certified seal proves, and none came that has one. If the \
+                 recovery does not end, and no stranger has held that disk, start this replica with \
+                 --set storage.trust_snapshot_of={peer}"
+            );
+        }
     }
 
     /// Checks and writes the chunks that it has heard, on at most so many threads.

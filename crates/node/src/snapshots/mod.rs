@@ -27,7 +27,7 @@ use kestrel_store::{
     Disk,
     snapshot::{Anchor, SealProof},
 };
-use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
+use kestrel_types::{Finality, Height, ReplicaSet, RulesSet, Verifier, codec};
 use message::{Kind, Message, Offer, Reply, Request};
 pub use schedule::Schedule;
 use seals::Seals;
@@ -58,6 +58,9 @@ pub struct SnapshotOptions {
     pub window_bytes: usize,
     /// How long a fetch waits for an offer or a chunk before it looks elsewhere.
     pub timeout: Duration,
+    /// The peers whose disks the operator vouches for. Nothing proves a snapshot without a certified seal, so even a
+    /// recovery takes one only from these.
+    pub trusted_unsealed: ReplicaSet,
 }
 
 impl Default for SnapshotOptions {
@@ -68,6 +71,7 @@ impl Default for SnapshotOptions {
             slice_bytes: 256 << 10,
             window_bytes: 4 << 20,
             timeout: Duration::from_secs(1),
+            trusted_unsealed: ReplicaSet::default(),
         }
     }
 }

@@ -82,20 +82,20 @@ fn a_snapshot_that_is_forged_under_the_same_sums_is_never_installed() {
 }
 
 #[test]
-fn a_snapshot_without_a_certified_seal_is_taken_only_in_a_recovery() {
-    for sealed in [&[][..], &[30]] {
-        let source = source(&blocks(genesis(), sealed)[..30]);
-        let mut network = Network::of(vec![Host::new(0), source]);
+fn a_snapshot_without_a_certified_seal_is_taken_only_in_a_recovery_and_from_a_trusted_disk() {
+    for (sealed, trusted) in [(&[][..], 1), (&[30], 1), (&[], 2), (&[30], 2)] {
+        let (mut host, source) = (Host::new(0), source(&blocks(genesis(), sealed)[..30]));
+        host.options.snapshots.trusted_unsealed.set(ReplicaId(trusted), true);
+        let mut network = Network::of(vec![host, source]);
         assert_eq!(fetch(&mut network), None);
         network.order.fresh_above = Some(Height(0));
         assert_eq!(fetch(&mut network), None, "no block completes the seal");
         network.order.may_be_unsealed = true;
-        assert_eq!(fetch(&mut network), Some(30));
+        assert_eq!(fetch(&mut network), (trusted == 1).then_some(30));
     }
 }
 
 #[test]
-#[should_panic(expected = "K68: a recovery takes a forged snapshot")]
 fn a_recovery_takes_no_forged_snapshot() {
     let genesis = || genesis_of(300);
     let (blocks, mut truth) = (blocks(genesis(), &[]), genesis());

@@ -151,10 +151,19 @@ pub(crate) struct Storage {
     pub(crate) snapshot_interval_blocks: Option<NonZeroU64>,
     pub(crate) retention_mib: Option<NonZeroU64>,
     pub(crate) retention_days: Option<NonZeroU64>,
+    #[serde(deserialize_with = "replica_id")]
+    pub(crate) trust_snapshot_of: Option<ReplicaId>,
     archive: Vec<String>,
     archive_days: Option<NonZeroU64>,
     archive_index_dir: Option<PathBuf>,
     pub(crate) payment_id_filter_mib: Option<std::num::NonZeroU32>,
+}
+
+fn replica_id<'de, D: Deserializer<'de>>(from: D) -> Result<Option<ReplicaId>, D::Error> {
+    match u8::deserialize(from)? {
+        id if usize::from(id) < REPLICA_IDS => Ok(Some(ReplicaId(id))),
+        id => Err(D::Error::custom(format!("no replica has the id {id}"))),
+    }
 }
 
 /// A day more than a payment can be returned for.

@@ -1,28 +1,28 @@
-//! Files beside a profile that hold one entry to a line.
+//! Files beside a profile, or beside a replica's settings, that hold one entry to a line.
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{self, Write},
     path::Path,
 };
 
-use anyhow::{Context, Result};
-
 /// A file that is absent is empty.
-pub(crate) fn read(path: &Path) -> Result<Vec<String>> {
+pub fn read(path: &Path) -> io::Result<Vec<String>> {
     let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        text => text.map_err(cannot("read", path))?,
     };
     Ok(text.lines().filter(|it| !it.is_empty()).map(Into::into).collect())
 }
 
-/// Durably adds the entries that are new. It only appends, since several commands may share a profile.
-pub(crate) fn add(path: &Path, entries: impl Iterator<Item = String>) -> Result<()> {
-    let known = read(path)?;
+/// Durably adds the entries that are new, and says whether there were any. It only appends, since several commands
+/// may share a profile.
+pub fn add(path: &Path, entries: impl Iterator<Item = String>) -> io::Result<bool> {
+    let known = HashSet::<_>::from_iter(read(path)?);
     let lines = String::from_iter(entries.filter(|it| !known.contains(it)).map(|it| it + "\n"));
     if lines.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     let append = || {
         let mut file = File::options().create(true).append(true).open(path)?;
@@ -31,5 +31,9 @@ pub(crate) fn add(path: &Path, entries: impl Iterator<Item = String>) -> Result<
         file.sync_all()?;
         File::open(path.with_file_name("."))?.sync_all()
     };
-    append().with_context(|| format!("cannot write {}", path.display()))
+    append().map(|()| true).map_err(cannot("write", path))
+}
+
+fn cannot(verb: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", path.display()))
 }
