@@ -26,6 +26,8 @@ pub struct Retention {
     pub days: Option<u64>,
     /// Its `storage.retention_mib`.
     pub mib: Option<u64>,
+    /// For an archiver's key, if other archivers make reports: the last block that one is known to hold.
+    pub held_by_other_archivers: Option<Height>,
 }
 
 impl Client {
@@ -37,6 +39,7 @@ impl Client {
             history_bytes: status.history_bytes,
             days: status.retention_days,
             mib: status.retention_mib,
+            held_by_other_archivers: status.held_by_other_archivers.map(Height),
         })
     }
 

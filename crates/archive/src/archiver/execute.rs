@@ -8,9 +8,7 @@ use kestrel_store::{history::StoredBlock, snapshot::Anchor};
 use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timeline, Timestamp};
 
 use super::{
-    Session,
-    company::{Company, Reports},
-    scrubber,
+    Session, scrubber,
     source::{Run, fork},
 };
 use crate::{
@@ -39,7 +37,8 @@ pub(super) struct Executed {
     pub(super) floor: Height,
     /// The height of its newest seal.
     pub(super) sealed: Option<Height>,
-    pub(super) company: Company,
+    /// Whether an archiver with another key has marked the ledger. One with the operator's key needs none.
+    pub(super) has_company: bool,
 }
 
 impl SnapshotJob {
@@ -77,7 +76,6 @@ pub(super) struct Executor {
     span_base: Height,
     span_began: Timestamp,
     span_bytes: u64,
-    reports: Reports,
 }
 
 impl Executor {
@@ -197,7 +195,6 @@ impl Executor {
 
     fn execute(&mut self, session: &Session<'_>, run: &Run) -> Result<()> {
         self.span_bytes += run.stored.iter().map(|it| it.size() as u64).sum::<u64>();
-        self.reports.note(&run.decoded);
         let Some(ledger) = &mut self.ledger else { return Ok(()) };
         let alarm = match (ledger.replay(&run.decoded)?, run.stored.get(run.decoded.len())) {
             (Ok(()), None) => return Ok(()),
@@ -218,9 +215,10 @@ impl Executor {
     pub(super) fn executed(&self, session: &Session<'_>) -> Option<Executed> {
         let ledger = self.ledger.as_ref().filter(|it| it.final_header().height == self.height)?;
         let (floor, sealed) = (ledger.final_state().globals().floor, sealed_height(ledger));
-        let company =
-            self.reports.company(&ledger.final_state(), session.source.client().identity());
-        self.is_proven().then_some(Executed { height: self.height, floor, sealed, company })
+        let own = session.source.client().identity();
+        let has_company =
+            own.is_archiver() && !ledger.final_state().other_archivers(own).is_empty();
+        self.is_proven().then_some(Executed { height: self.height, floor, sealed, has_company })
     }
 
     fn is_proven(&self) -> bool {

@@ -2,6 +2,9 @@
 //!
 //! Retention only chooses a height within what the archiver has executed and stored. Those packs may have
 //! been written a month ago, so every copy of each is read once more just before the floor passes it.
+//!
+//! No replica can see an archive, so only a second archiver can show that the first one's word is good. Each that has
+//! company reports how far its archive reaches, and a gateway lets an archiver's key free only what another has reported.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -153,7 +156,7 @@ impl Floor {
         let Some(executed) = report.executed_height.filter(|it| *it > self.told) else {
             return Ok(());
         };
-        if session.progress().company.lock().exists
+        if *session.progress().has_company.lock()
             && session.hole() < Some(report.floor)
             && session.archive.first()?.context(LOST_START)? <= report.floor
         {
@@ -266,7 +269,7 @@ fn bounds(session: &Session<'_>) -> Result<Bounds> {
     let wanted = Some(session.options().retention).filter(is_set).or(replicas).unwrap_or_default();
     let allowed = replicas.unwrap_or(Retention::of(Some(KeyId::ARCHIVER_KEEPS_DAYS), None));
     let allowed = if client.identity().is_archiver() { allowed } else { wanted };
-    Ok(Bounds { wanted, allowed, reported: session.progress().company.lock().holds })
+    Ok(Bounds { wanted, allowed, reported: settings.held_by_other_archivers })
 }
 
 /// Lets the replicas delete the blocks up to this one.

@@ -10,7 +10,6 @@
 //! It keeps nothing but the archive. A *session* finds where that ends, loads its newest snapshot, and runs
 //! these stages until one fails. The next session begins afresh, exactly as after a crash.
 
-mod company;
 mod execute;
 mod floor;
 mod pipeline;
@@ -123,6 +122,7 @@ impl Archiver {
         let head = source.head()?;
         enter_timeline(&mut archive, &source, &head)?;
         source.mark_ledger()?;
+        archive.note_writer(source.client().identity())?;
         let (hole, written_snapshot, lost_snapshot, failure) = Default::default();
         let session = Session {
             archiver: self,

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::{encoding::text, metrics::gauge::ConstGauge, registry::Registry};
 use serde::{Deserialize, Serialize};
 
-use super::{company::Company, execute::Executed};
+use super::execute::Executed;
 use crate::{Alarm, RUNTIME, storage::Copies};
 
 /// Even an idle ledger makes a block each minute. `deploy/alerts.yml` has the same figure.
@@ -132,7 +132,7 @@ pub(super) struct Progress {
     report: Mutex<Report>,
     snapshot_bytes: Mutex<u64>,
     /// As of the last block that it has executed and stored.
-    pub(super) company: Mutex<Company>,
+    pub(super) has_company: Mutex<bool>,
     /// When a pack was last stored, or else when the archiver started.
     stored_at: Mutex<Instant>,
     /// [`Copies::flaws`], when a scrub showed every location to hold every object, unless one has failed since.
@@ -142,12 +142,12 @@ pub(super) struct Progress {
 impl Progress {
     pub(super) fn new(copies: Arc<Copies>, cluster: ClusterId) -> Self {
         let report = Report { cluster, ..Report::default() }.into();
-        let (snapshot_bytes, company, flaws_fixed) = Default::default();
+        let (snapshot_bytes, has_company, flaws_fixed) = Default::default();
         Self {
             copies,
             report,
             snapshot_bytes,
-            company,
+            has_company,
             stored_at: Instant::now().into(),
             flaws_fixed,
         }
@@ -214,7 +214,7 @@ impl Progress {
     }
 
     pub(super) fn note_executed(&self, executed: Option<Executed>) {
-        executed.inspect(|it| *self.company.lock() = it.company);
+        executed.inspect(|it| *self.has_company.lock() = it.has_company);
         let mut report = self.report.lock();
         report.executed_height = executed.map(|it| it.height);
         report.sealed_height = executed.and_then(|it| it.sealed);

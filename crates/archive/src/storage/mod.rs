@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster/ID.HASH                                  whose archive it is
+//! writers/KEY.HASH                                 a key with which an archiver has written it
 //! start/HEIGHT.HASH                                its first block
 //! start/HEIGHT-TERM.HASH                           a lower first block, from that timeline on
 //! timelines/N.HASH                                 the timeline that its Nth recovery began

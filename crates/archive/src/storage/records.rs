@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use kestrel_types::{ClusterKeys, Handover, Height, Term, Timeline, Verifier};
+use kestrel_types::{ClusterKeys, Handover, Height, Identity, KeyId, Term, Timeline, Verifier};
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -15,6 +15,7 @@ use super::{
 
 const HANDOVERS: &str = "handovers";
 const TIMELINES: &str = "timelines";
+const WRITERS: &str = "writers";
 
 impl Archive {
     /// A record, or `None` if no copy of it is sound.
@@ -40,7 +41,7 @@ impl Archive {
         let stem = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
         let height = numbers(name).map(|[it]| it).or(numbers(name).map(|[it, _]| it)).map(Height);
         match (stem.split('/').next(), height) {
-            (Some(CLUSTER), _) => self.copies.put(stem, &self.cluster).map(drop),
+            (Some(CLUSTER | WRITERS), _) => self.copies.put(stem, &self.cluster).map(drop),
             (Some(start::START | FIRST_SNAPSHOT), Some(height)) => {
                 self.copies.put(stem, &height).map(drop)
             }
@@ -49,6 +50,17 @@ impl Archive {
             (Some(alarms::RESOLVED), _) => self.copies.set_aside(name),
             _ => Ok(()),
         }
+    }
+
+    /// Records that this key's [mark](Identity::archive_mark) in the ledger stands for this archive.
+    pub(crate) fn note_writer(&self, key: Identity) -> Result<()> {
+        self.copies.put(&format!("{WRITERS}/{}", key.floor_client()), &self.cluster).map(drop)
+    }
+
+    /// The keys whose marks stand for it, each by its [`Identity::floor_client`]. Releases before 0.5.0 record none.
+    pub fn writers(&self) -> Result<Vec<KeyId>> {
+        let ids = self.list(WRITERS)?.objects.into_keys().filter_map(|name| numbers(&name));
+        Ok(ids.filter_map(|[id]| id.try_into().ok().map(KeyId)).collect())
     }
 
     /// Every timeline that the archive has followed and has a record of, in that order.
@@ -176,6 +188,7 @@ impl Archive {
         let mut names = Vec::new();
         for directory in [
             CLUSTER,
+            WRITERS,
             start::START,
             FIRST_SNAPSHOT,
             HANDOVERS,

@@ -2,6 +2,7 @@
 
 mod follow;
 mod maintain;
+pub(crate) mod marks;
 mod query;
 pub(crate) mod register;
 

@@ -26,8 +26,8 @@ use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt}
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
     Epoch, FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey,
-    Operation, Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term,
-    Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
+    Operation, Outcome, Parcel, Power, ReplicaId, ReplicaSet, Request, Role, RulesSet, Seq,
+    SigningKey, Term, Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -35,6 +35,7 @@ use serde_json::json;
 use super::{name_missing, old_disks, survey::Survey, warn_if_given_up};
 use crate::{
     archive::TimelineChoice,
+    archive::marks::Marks,
     dropped::DroppedKeys,
     init::{ReplicaKeys, Sites, ensure_empty, found, signing_keys},
     key::{FIRST_KEY, new_key},
@@ -60,11 +61,11 @@ pub(crate) struct Args {
     #[arg(long, value_name = "HEIGHT")]
     ends_at: Option<Height>,
     /// Give up whatever the ledger did after this block, which must be the source's last. Without this, the command
-    /// refuses if an old disk, an archive or a voter holds later requests, or may.
+    /// refuses if an old disk, an archive or a replica holds later requests, or may.
     #[arg(long, value_name = "HEIGHT")]
     give_up_after: Option<Height>,
-    /// The old voters whose disks are lost, such as `0,3`. Without this, the command refuses if it finds neither a
-    /// voter's disk beside the profile nor its answer.
+    /// The old voters and observers whose disks are lost, such as `0,3`. Without this, the command refuses if it finds
+    /// neither a replica's disk beside the profile nor its answer.
     #[arg(long, value_name = "REPLICAS", value_delimiter = ',')]
     lost: Vec<u8>,
     /// A copy of the old cluster's archive, to compare with the source. Repeat it for each that `archive-locations`
@@ -121,11 +122,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let may_raise_floor = args.shorten_history || args.from_height.is_some();
     let (mut ledger, [operator, archiver]) =
         refound(&backup, may_lower_floor, may_raise_floor, &first, cluster, &keys)
-            .and_then(|(made, is_archived)| {
-                if is_archived {
-                    survey.note_mark();
-                    require_nothing_lost(args, &kind, &survey)?;
-                }
+            .and_then(|(made, shown)| {
+                survey.note_source(shown);
+                require_nothing_lost(args, &kind, &survey)?;
                 let (ledger, new_keys) = &made;
                 add_later_revocations(&mut revoked, &args.old.layout(), &end, ledger, new_keys);
                 ensure_approved(ledger, &revoked, warrant, (old.cluster, power)).map(|()| made)
@@ -436,8 +435,8 @@ fn draw_cluster_id(old_tags: &[u64], mut random: impl FnMut() -> [u8; 32]) -> Cl
     }
 }
 
-/// Verifies the backup, and writes its history to a replica's disk on the way. Also says whether the old
-/// ledger has an archiver's mark.
+/// Verifies the backup, and writes its history to a replica's disk on the way. Also returns the archivers'
+/// marks in the old ledger, and the replicas of its roster.
 fn refound(
     backup: &Backup,
     may_lower_floor: bool,
@@ -445,7 +444,7 @@ fn refound(
     disk: &RealDisk,
     cluster: ClusterId,
     keys: &[SigningKey],
-) -> Result<((Ledger, [MemberKey; 2]), bool)> {
+) -> Result<((Ledger, [MemberKey; 2]), (Marks, ReplicaSet))> {
     let owner = HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
     let mut history = History::open_at(disk.clone(), HistoryOptions::default(), owner)?;
     history.give_up_through(backup.manifest.first.previous())?;
@@ -463,7 +462,10 @@ fn refound(
         endorse(&mut certificate, cluster, keys);
         history.append(&FinalBlock { executed, certificate: Some(certificate) })?;
     }
-    let is_archived = ledger.final_state().is_archived();
+    let state = ledger.final_state();
+    let marks = Marks { exist: state.is_archived(), keys: state.archivers().into_iter().collect() };
+    let shown = (marks, state.roster().replicas.ids());
+    drop(state);
     let mut ledger = ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
     let floor = floor_of(&ledger);
@@ -480,7 +482,7 @@ fn refound(
     let (block, operator) = replace_operator_keys(&mut ledger, first)?;
     history.append(&block)?;
     history.sync()?;
-    Ok(((ledger, operator), is_archived))
+    Ok(((ledger, operator), shown))
 }
 
 fn floor_of(ledger: &Ledger) -> Height {

@@ -1,6 +1,6 @@
 //! The search for requests that a restore would give up: on the old disks, in the archives, and at the running replicas.
 //!
-//! A place that is there and cannot be read counts as one that holds more, and so does a voter of which nothing
+//! A place that is there and cannot be read counts as one that holds more, and so does a replica of which nothing
 //! is found, unless the operator says that its disk is lost.
 
 use std::{fs, path::PathBuf, time::Duration};
@@ -11,7 +11,9 @@ use kestrel_archive::Reader;
 use kestrel_client::{Client, Profile, ping_replica, refresh_profile};
 use kestrel_server::{Config, name_replicas};
 use kestrel_store::history::StoredBlock;
-use kestrel_types::{Batch, ClusterKeys, Header, Height, MemberId, ReplicaId, codec};
+use kestrel_types::{
+    Batch, ClusterKeys, Header, Height, MemberId, REPLICA_IDS, ReplicaId, ReplicaSet, codec,
+};
 use tokio::time::timeout;
 
 use super::{
@@ -19,8 +21,13 @@ use super::{
     old_disks::{OldDisk, decode, disks, holds_requests, is_later, later_on_disk, matters},
 };
 use crate::{
-    archive::{self, register},
+    archive::{
+        self,
+        marks::{Marks, Writers, name_archiver},
+        register,
+    },
     block_on,
+    dropped::DroppedKeys,
     member::session::Connection,
 };
 
@@ -34,29 +41,32 @@ pub(super) struct Survey {
     /// The places that were read, and hold nothing later.
     pub(super) compared: Vec<String>,
     findings: Vec<String>,
-    knows_an_archive: bool,
-    has_seen_mark: bool,
+    /// Those of the named archives, if there are any.
+    writers: Option<Writers>,
+    marks: Marks,
+    /// The old replicas that it should have found, and those that it has found or that are lost.
+    expected: ReplicaSet,
+    accounted: ReplicaSet,
 }
 
-/// The first later block with requests that a search has met, and whether it passed an archiver's mark.
+/// The first later block with requests that a search has met, and the archivers' marks that it passed.
 #[derive(Default)]
 struct Later {
     height: Option<Height>,
-    has_mark: bool,
+    marks: Marks,
 }
 
 impl Later {
     /// Whether a search ends at these batches.
     fn ends_at(&mut self, batches: &[Batch], end: &Header) -> bool {
-        self.has_mark |=
-            batches.iter().any(|it| it.client == it.sender().archive_mark(end.cluster));
+        self.marks.add_from(batches, end.cluster);
         batches.iter().any(matters)
     }
 }
 
 impl Survey {
     /// The source may be a `disk`, whose log is searched too, or `copies` of an archive. The operator has named
-    /// `archives` beyond the listed ones, and the voters whose disks are `lost`.
+    /// `archives` beyond the listed ones, and the replicas whose disks are `lost`.
     pub(super) fn make(
         end: Header,
         old: &Connection,
@@ -68,23 +78,34 @@ impl Survey {
         let (layout, profile) = (old.layout(), old.cluster.load()?);
         let copies = Vec::from_iter(copies.iter().map(|it| it.to_string_lossy().into_owned()));
         let archives = register::read(&layout, archives, &copies)?;
-        let knows_an_archive = !(copies.is_empty() && archives.is_empty());
+        let writers = (!(copies.is_empty() && archives.is_empty()))
+            .then(|| Writers::of(copies.iter().chain(&archives), end.cluster));
+        let (released, dropped) = (profile.released(), DroppedKeys::load(&layout).ok());
+        let released = released.iter().filter(|(_, it)| {
+            dropped.as_ref().is_none_or(|dropped| !dropped.contains(&it.public_key))
+        });
         let mut survey = Self {
             end,
             compared: Vec::new(),
             findings: Vec::new(),
-            knows_an_archive,
-            has_seen_mark: false,
+            writers,
+            marks: Marks::default(),
+            expected: profile
+                .all_replicas()
+                .ids()
+                .iter()
+                .chain(released.map(|(id, _)| id))
+                .collect(),
+            accounted: lost.iter().copied().filter(|id| id.index() < REPLICA_IDS).collect(),
         };
 
         let (mut beside, source) = (disks(&layout, &end), disk.map(OldDisk::from));
         beside.retain(|it| source.as_ref().is_none_or(|source| !it.is_same(source)));
-        let mut seen = Vec::new();
         for disk in beside.iter().chain(&source) {
             // An empty directory is a disk that is lost, or was never used.
             if fs::read_dir(&disk.data_dir).map_or(true, |mut files| files.next().is_some()) {
                 survey.note(disk.data_dir.display().to_string(), search_disk(disk, &end));
-                seen.push(disk.id);
+                survey.accounted.set(disk.id, true);
             }
         }
         for name in archives {
@@ -93,26 +114,15 @@ impl Survey {
                 search_archive(&name, profile.keys(), &end),
             );
         }
-        let voters = profile.voters().ids();
         for (id, searched) in block_on(async { Ok(search_replicas(old, profile, &end).await) })? {
-            seen.push(id);
+            survey.accounted.set(id, true);
             survey.note(format!("the running replica {id}"), searched);
-        }
-        let unseen =
-            Vec::from_iter(voters.iter().filter(|id| !seen.contains(id) && !lost.contains(id)));
-        if !unseen.is_empty() {
-            let ids = Vec::from_iter(unseen.iter().map(ReplicaId::to_string)).join(",");
-            survey.find(format!(
-                "nothing was found of the old {}, and a disk on another machine may hold later requests. Copy each \
-                 such `data_dir` to replica-N/data beside the profile. If the disks are lost, say so with --lost {ids}",
-                name_replicas(&unseen)
-            ));
         }
         Ok(survey)
     }
 
     fn note(&mut self, place: String, searched: Result<Later>) {
-        self.has_seen_mark |= searched.as_ref().is_ok_and(|it| it.has_mark);
+        searched.iter().for_each(|it| self.marks.add(it.marks.clone()));
         match searched.map(|it| it.height) {
             Ok(None) => self.compared.push(place),
             Ok(Some(height)) => {
@@ -126,15 +136,36 @@ impl Survey {
         self.findings.push(finding);
     }
 
-    /// The source itself shows that the ledger has an archive.
-    pub(super) fn note_mark(&mut self) {
-        self.has_seen_mark = true;
+    /// Takes in the archives and the replicas that the source itself shows. The profile may be older than that.
+    pub(super) fn note_source(&mut self, (marks, replicas): (Marks, ReplicaSet)) {
+        self.marks.add(marks);
+        replicas.iter().for_each(|id| self.expected.set(id, true));
     }
 
     /// Each reason to think that the restore loses requests.
-    pub(super) fn findings(&self) -> Vec<&str> {
-        let unnamed = (self.has_seen_mark && !self.knows_an_archive).then_some(UNNAMED_ARCHIVE);
-        self.findings.iter().map(String::as_str).chain(unnamed).collect()
+    pub(super) fn findings(&self) -> Vec<String> {
+        let mut findings = self.findings.clone();
+        let unseen =
+            Vec::from_iter(self.expected.iter().filter(|id| !self.accounted.contains(*id)));
+        if !unseen.is_empty() {
+            let ids = Vec::from_iter(unseen.iter().map(ReplicaId::to_string)).join(",");
+            findings.push(format!(
+                "nothing was found of the old {}, and a disk on another machine may hold later requests. Copy each \
+                 such `data_dir` to replica-N/data beside the profile. If the disks are lost, say so with --lost {ids}",
+                name_replicas(&unseen)
+            ));
+        }
+        match &self.writers {
+            None => findings.extend(self.marks.exist.then(|| UNNAMED_ARCHIVE.into())),
+            Some(writers) => findings.extend(self.marks.unaccounted(writers).into_iter().map(|key| {
+                format!(
+                    "{} has followed this ledger, and no named archive is known to be that one's. It may hold later \
+                     requests: name it with --archive LOCATION",
+                    name_archiver(key)
+                )
+            })),
+        }
+        findings
     }
 
     /// The last paragraphs for a restore that has been made.
@@ -170,7 +201,7 @@ fn search_archive(name: &str, keys: ClusterKeys, end: &Header) -> Result<Later> 
         if stored.header.cluster != end.cluster || rank(&stored.header) <= rank(end) {
             break;
         } else if holds_requests(&stored)? {
-            return Ok(Later { height: Some(stored.header.height), has_mark: true });
+            return Ok(Later { height: Some(stored.header.height), ..Later::default() });
         }
         coverage.note_read(stored.header.height);
     }

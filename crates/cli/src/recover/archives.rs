@@ -4,13 +4,18 @@ use std::thread;
 
 use anyhow::Result;
 use kestrel_archive::Reader;
-use kestrel_types::{BlockId, Timeline};
+use kestrel_types::{BlockId, KeyId, Timeline};
 
 use super::{Args, Replicas, kept_for_sure, plan::Disk};
 use crate::{
-    archive::{self, register},
+    archive::{
+        self,
+        marks::{Marks, Writers, name_archiver},
+        register,
+    },
     backup::{coverage::Coverage, old_disks::holds_requests},
     layout::Layout,
+    revocations::parse_ids,
 };
 
 const UNNAMED: &str = "\n\nAn archiver has followed this ledger, and its archive may hold more than these disks. \
@@ -22,12 +27,14 @@ impl Replicas {
     pub(super) async fn archive_advice(
         &self,
         disks: &[Disk],
-        onward: &Timeline,
+        (onward, in_log): (&Timeline, &Marks),
         args: &Args,
     ) -> Result<String> {
         let names =
             register::read(&Layout(args.dir.clone()), &args.archive, &args.without_archive)?;
-        if names.is_empty() && args.without_archive.is_empty() && self.is_archived(disks).await? {
+        let mut marks = self.marks(disks).await?;
+        marks.add(in_log.clone());
+        if names.is_empty() && args.without_archive.is_empty() && marks.exist {
             return Ok(UNNAMED.into());
         }
         let paragraph = |name: &String| match self.last_lost(name, disks, onward) {
@@ -42,18 +49,37 @@ impl Replicas {
                  Make it readable if you can. Otherwise add --without-archive {name}"
             ),
         };
+        let unnamed = || {
+            let given_up = args.without_archive.iter().filter(|it| parse_ids(it).is_none());
+            let mut writers = Writers::of(names.iter().chain(given_up), self.profile.cluster);
+            writers
+                .keys
+                .extend(args.without_archive.iter().filter_map(|it| Some(parse_ids(it)?.key)));
+            String::from_iter(marks.unaccounted(&writers).into_iter().map(|key| {
+                format!(
+                    "\n\nThis ledger was followed by {}, and no named archive is known to be that one's. It may hold \
+                     more than these disks, so name it with --archive LOCATION. If it is named already, or to give it \
+                     up unread, add --without-archive 0:{key}",
+                    name_archiver(key)
+                )
+            }))
+        };
         // An archive is read on a runtime of its own, which this thread cannot enter.
-        let read = || names.iter().map(paragraph).collect();
+        let read = || String::from_iter(names.iter().map(paragraph)) + &unnamed();
         Ok(thread::scope(|scope| scope.spawn(read).join()).expect("reading does not panic"))
     }
 
-    /// Whether the disk that is final furthest has an archiver's mark.
-    async fn is_archived(&self, disks: &[Disk]) -> Result<bool> {
+    /// The archivers' marks in the state of the disk that is final furthest.
+    async fn marks(&self, disks: &[Disk]) -> Result<Marks> {
         let furthest = disks
             .iter()
             .max_by_key(|it| (it.final_term, it.final_height))
             .expect("there are voters");
-        Ok(self.read_state(furthest.replica, &[]).await?.is_archived())
+        let state = self.read_state(furthest.replica, &[]).await?;
+        Ok(Marks {
+            exist: state.is_archived(),
+            keys: state.archivers.into_iter().map(KeyId).collect(),
+        })
     }
 
     /// Names the archive's requests that `onward` would be the first to give up, or the state that may hold some.

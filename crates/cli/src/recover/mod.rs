@@ -87,11 +87,11 @@ pub(crate) struct Args {
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     without_observer: Vec<u8>,
     /// A copy of the archive, to compare with the disks. Repeat it for each that `archive-locations` in --dir
-    /// does not list. If the ledger shows that it has an archive, at least one copy must be named or given up.
+    /// does not list. Of each archive that has marked the ledger, at least one copy must be named or given up.
     #[arg(long, value_name = "LOCATION")]
     archive: Vec<String>,
     /// Give up whatever this copy of the archive holds beyond the disks. It is needed for each one that holds
-    /// more, or cannot be read.
+    /// more, or cannot be read. An archive whose location is not known goes by its archiver's key, as 0:KEY.
     #[arg(long, value_name = "LOCATION")]
     without_archive: Vec<String>,
     /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
@@ -184,7 +184,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             summary["undoes_a_recovery"] = is_fork.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
-                let archives = replicas.archive_advice(&disks, &timeline, &args).await?;
+                let archives =
+                    replicas.archive_advice(&disks, (&timeline, &uncertified.marks), &args).await?;
                 summary["archive_may_hold_more"] = (!archives.is_empty()).into();
                 elsewhere += &archives;
                 let text = format!(
@@ -383,7 +384,7 @@ impl Replicas {
         if let Some(kept) = cut_after {
             timeline = timeline.inheriting_through(kept);
         }
-        let advice = self.archive_advice(disks, &timeline, args).await?;
+        let advice = self.archive_advice(disks, (&timeline, &uncertified.marks), args).await?;
         ensure!(
             advice.is_empty(),
             "this could give up blocks that an archive holds, so {effect}.{advice}"

@@ -19,6 +19,7 @@ use super::{
     stored_keys::KeyStanding,
 };
 use crate::{
+    archive::marks::Marks,
     layout::Layout,
     member::{describe_request, session::read_key},
     revocations::{ExactKey, added_by, parse_ids},
@@ -61,6 +62,8 @@ pub(super) struct Uncertified {
     pub(super) revoked: Vec<(Identity, Height)>,
     /// The keys that `--revoked` names, as far as the best disk identifies them, and the listed ones that are in force.
     pub(super) to_list: Vec<ExactKey>,
+    /// The archivers' marks in the best log's blocks that are not final, certified or not.
+    pub(super) marks: Marks,
 }
 
 struct Ordered {
@@ -96,6 +99,7 @@ impl Replicas {
         let mut known_final = known_final(&listed.final_blocks, best);
         let (mut tail, mut added, mut rules) = (Vec::new(), Vec::new(), best.rules);
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
+        let mut marks = Marks::default();
         while parent < best.log_end {
             let blocks = self.blocks_after(best, parent).await?;
             for block in blocks.iter().take_while(|block| block.id <= best.log_end) {
@@ -107,6 +111,7 @@ impl Replicas {
                 }
                 let body = block.open(rules);
                 rules = body.rules_after_max(rules);
+                marks.add_from(&body.batches, self.profile.cluster);
                 added.extend(body.requests().filter_map(|(_, it)| added_by(&it.operation)));
                 if block.id.height > certified {
                     let ordered = |batch| Ordered { parent, batch, is_revoked: false };
@@ -139,7 +144,7 @@ impl Replicas {
             self.ensure_no_rivals(disks, best, &tail).await?;
         }
         named.extend(self.identify(&by_id, best, &added).await?);
-        Ok(Uncertified { batches, revoked, to_list: [named, in_force].concat() })
+        Ok(Uncertified { batches, revoked, to_list: [named, in_force].concat(), marks })
     }
 
     /// Fails if `--revoked` names a key in force that no earlier run has listed. It is too late to list that one, since

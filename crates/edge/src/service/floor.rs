@@ -44,26 +44,22 @@ fn is_past_retention(
     Ok(Duration::from_micros(now.0.saturating_sub(time.0)).as_secs() / (24 * 60 * 60) >= days)
 }
 
-/// Whether any of these reports reaches the block `last`. One that is past retention reaches no retained block.
-fn is_reported(
-    history: &History,
-    reports: &[(ClientId, Seq)],
-    last: Height,
-) -> Result<bool, Unavailable> {
-    let mut verdict = Ok(false);
+/// The last block that any of these reports reaches, and why another cannot be read. One that is past retention
+/// reaches no retained block.
+fn last_reported(history: &History, reports: &[(ClientId, Seq)]) -> (Height, Option<Unavailable>) {
+    let (mut last, mut obstacle) = (Height(0), None);
     for &(client, seq) in reports {
         match history.find(client, seq) {
-            Ok(report)
-                if report.as_ref().and_then(|it| it.operation.as_archive_report())
-                    >= Some(last) =>
-            {
-                return Ok(true);
+            Ok(report) => {
+                last = last.max(
+                    report.and_then(|it| it.operation.as_archive_report()).unwrap_or_default(),
+                );
             }
-            Ok(_) | Err(Unavailable::Expired { .. }) => {}
-            Err(why) => verdict = Err(why),
+            Err(Unavailable::Expired { .. }) => {}
+            Err(why) => obstacle = Some(why),
         }
     }
-    verdict
+    (last, obstacle)
 }
 
 impl Service {
@@ -98,8 +94,13 @@ impl Service {
         Ok(())
     }
 
-    /// Fails if other archivers make reports, and none has reported this block.
-    async fn require_second_archive(&self, key: &MemberKey, last: Height) -> Result<(), Problem> {
+    /// The last block that another archiver than this key's has reported, if any makes reports. It fails if that
+    /// is below `needed`, and a report cannot be read.
+    pub(super) async fn held_by_other_archivers(
+        &self,
+        key: &MemberKey,
+        (fresh_to, needed): (Option<u64>, Height),
+    ) -> Result<Option<Height>, Problem> {
         let own = key.identity;
         let look = move |view: View<'_>| {
             let (cluster, others) = (view.state.header().cluster, view.state.other_archivers(own));
@@ -108,12 +109,20 @@ impl Service {
                 .filter_map(|(it, seq)| Some((it.archive_reports(cluster), seq?)));
             Ok((Vec::from_iter(reports), view.height()))
         };
-        let (reports, height) = self.view_for_archive(key, None, look).await?;
-        if reports.is_empty()
-            || self
-                .look_up(key, height, move |history| is_reported(history, &reports, last))
-                .await?
-        {
+        let (reports, height) = self.view_for_archive(key, fresh_to, look).await?;
+        if reports.is_empty() {
+            return Ok(None);
+        }
+        let read = move |history: &History| match last_reported(history, &reports) {
+            (last, Some(why)) if last < needed => Err(why),
+            (last, _) => Ok(Some(last)),
+        };
+        self.look_up(key, height, read).await
+    }
+
+    /// Fails if other archivers make reports, and none has reported this block.
+    async fn require_second_archive(&self, key: &MemberKey, last: Height) -> Result<(), Problem> {
+        if self.held_by_other_archivers(key, (None, last)).await?.is_none_or(|it| it >= last) {
             return Ok(());
         }
         let detail = format!(

@@ -93,15 +93,11 @@ impl Service {
             })?;
         let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
         let keys = self.stored_keys(request.read_keys.as_ref()).await?;
-        let is_archived = match request.read_keys {
-            Some(_) => Some(
-                self.gateway
-                    .inspect(|state, _| state.is_archived())
-                    .await
-                    .map_err(super::turned_away)?,
-            ),
-            None => None,
-        };
+        let (mut is_archived, mut archivers) = (None, Vec::new());
+        if request.read_keys.is_some() {
+            let look = self.gateway.inspect(|it, _| (Some(it.is_archived()), it.archivers()));
+            (is_archived, archivers) = look.await.map_err(super::turned_away)?;
+        }
         let revocations = match request.read_revocations {
             Some(from) => self.page_of_revocations(from).await?,
             None => Vec::new(),
@@ -122,6 +118,7 @@ impl Service {
             blocks,
             keys,
             is_archived,
+            archivers: archivers.iter().map(|key| key.0).collect(),
             revocations,
             only_key: self.lockout().only_key().map(|key| key.0),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
@@ -146,7 +143,13 @@ impl Service {
         let mut reports = self.gateway.replica().peer_reports(request.dial_observers()).await;
         let (extent, storage) = (self.gateway.history().extent(), self.gateway.storage());
         reports.members_without_since.extend(self.gateway.members_without_since());
+        // A replica that cannot tell now would not take a floor either.
+        let held = match key.identity.is_archiver() && self.stream_watcher.is_serving() {
+            true => self.held_by_other_archivers(key, (Some(0), Height(0))).await?,
+            false => None,
+        };
         Ok(pb::ReplicaStatus {
+            held_by_other_archivers: held.map(|it| it.0),
             members_without_since: reports.members_without_since.iter().map(|it| it.0).collect(),
             reported_heights: reports.final_heights.iter().map(|it| it.0).collect(),
             floor: extent.oldest.0,
