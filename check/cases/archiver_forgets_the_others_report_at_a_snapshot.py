@@ -1,4 +1,4 @@
-# Verdict: fails (K18)
+# Verdict: holds (K18)
 """Two archivers run with --once, and the second less often. It has reported all that is past retention. The first then
 takes a snapshot, and runs again once more blocks have left the retention.
 

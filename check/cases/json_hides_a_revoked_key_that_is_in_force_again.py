@@ -24,7 +24,9 @@ shutil.copytree(site.dir / "approvers", "new/approvers")
 site.dir, site.keys = site.home / "new", site.home / "new/keys"
 site.start(0)
 site.run("bootstrap --dir new")
-said += site.run(f"open --dir new --order {site.approved('open --dir new')} {form}")
+opening = f"open --dir new --order {site.approved('open --dir new')} {form}"
+assert f"--with-key 0:{revoked}" in site.run(opening, exits=1)
+assert f"0:{revoked}" in site.run(f"{opening} --with-key 0:{revoked}")
 assert revoked in site.run("member show 0").splitlines()[1].split("revoked")[0]
 is_named = any(it in said for it in (f" 0:{revoked}", f'"0:{revoked}"', f'"key":{revoked}'))
 verdict(not is_named and "a revoked approver is in force again, and no command has said so")

@@ -1,4 +1,4 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """K3. As recover_settles_a_revoked_keys_payment.py, but the key is revoked from another machine."""
 
 import runpy

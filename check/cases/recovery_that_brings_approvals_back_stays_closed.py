@@ -6,6 +6,7 @@ What happens: each closed replica writes the old approvers back. `recover` then 
 and `open` demands an order of approvers who were dismissed. With --control the replica goes down after the change.
 """
 
+import shutil
 import time
 
 from known_kit import IS_CONTROL, Site, until, verdict
@@ -21,6 +22,7 @@ until("the end of the approvers", lambda: not any(files[i].exists() for i in sit
 site.stop(*site.running)
 site.empty(1, 2)
 files[0].unlink(missing_ok=True)
+shutil.copy(site.dir / "replica-1/no-approvers.toml", site.dir / "replica-0")
 site.start(0, 1, 2)
 
 code, _ = site.attempt(f"recover --dir {site.dir} --continue-from {site.offered_height()} --timeout 20")

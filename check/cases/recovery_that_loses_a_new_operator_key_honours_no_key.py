@@ -38,6 +38,6 @@ for key in site.key(0), "new.key":
 print(site.run(f"recover {options} {found}"))
 can_act = site.attempt(f"member keys revoke 1 1 --key {key} --deadline-ms 10000")[0] == 0
 can_act |= site.attempt("member keys revoke 1 1 --deadline-ms 5000")[0] == 0
-site.run(f"open {options}")
+site.run(f"open {options} --with-key 0:1")
 has_paid = site.attempt(f"transfer --from 101 --to 201 --amount 777 {PATIENT}", 1)[0] == 0
 verdict(not can_act and "the closed cluster honours no key of the operator's", has_paid and "a revoked key paid")

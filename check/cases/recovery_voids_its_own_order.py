@@ -36,7 +36,7 @@ height = until("a proposal", lambda: re.search(r"--continue-from (\d+)", site.cl
 code, said = site.attempt(f"recover {options} --continue-from {height} --timeout 30")
 time.sleep(3)
 print(site.status().get("summary"))
-opened, refusal = site.attempt(f"open {options}")
+opened, refusal = site.attempt(f"open {options} --with-key 0:5")
 is_rewritten = files[1].read_text() != current
 assert is_rewritten or code == opened == 0
 verdict(

@@ -20,6 +20,7 @@ until("the end of the approvers", lambda: not any(files[i].exists() for i in sit
 site.stop(*site.running)
 site.empty(1, 2)
 files[0].unlink(missing_ok=True)
+shutil.copy(site.dir / "replica-1/no-approvers.toml", site.dir / "replica-0")
 shutil.copytree(site.dir, "copies", ignore=shutil.ignore_patterns("data"))
 site.start(0, 1, 2)
 

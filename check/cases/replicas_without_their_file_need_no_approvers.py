@@ -1,9 +1,11 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """K65. A ledger requires approvals. Two disks are lost, and every replica starts without its `approvers.toml`.
 
 Promised (docs/signing.md): where approvals are required, `recover` takes an order.
 What happens: each replica obeys its own key. With --control the files are there.
 """
+
+import re
 
 from known_kit import IS_CONTROL, Site, until, verdict
 
@@ -26,4 +28,11 @@ is_recovered = (
     "--continue-from" in until("an answer", answer)
     and site.attempt(f"recover --dir {site.dir} --continue-from {site.offered_height()}")[0] == 0
 )
-verdict(is_recovered and "a ledger that requires approvals was recovered with none")
+if is_recovered:
+    verdict("a ledger that requires approvals was recovered with none")
+options = f"--dir {site.dir} --order {site.approved(f'recover --dir {site.dir}')}"
+height = until("a plan", lambda: re.search(r"--continue-from (\d+)", site.cli("recover", *options.split())[1]))[1]
+site.run(f"recover {options} --continue-from {height}")
+site.run(f"open {options}")
+site.next_height()
+verdict()

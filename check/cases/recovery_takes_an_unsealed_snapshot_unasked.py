@@ -1,0 +1,32 @@
+# Verdict: holds (K35)
+"""The only disk that is left has lost the proof of its seal, and the floor has passed the genesis.
+
+Promised (docs/architecture.md): a snapshot from another machine is believed only with a certified seal. What happened:
+the emptied replicas took that disk's snapshot, whose rows anyone with a backup could have forged.
+"""
+
+from known_kit import Site, until, verdict
+
+site = Site(replicas=3, sets=["storage.snapshot_interval_blocks=20", "storage.retention_mib=1"]).open()
+site.pay(0, 1, 777)
+floor = max(int(site.pay(0, seq, 1)["height"]) for seq in range(2, 60))
+site.raise_floor(floor)
+until("the seal", lambda: site.balance(2) and not site.data(2).joinpath("history-0000000000001").exists() and (site.data(2) / "seal").exists())
+balance = site.balance(2)
+site.stop(0, 1, 2)
+site.empty(0, 1)
+print(*sorted(it.name for it in site.data(2).iterdir()))
+(site.data(2) / "seal").unlink()
+site.start(0, 1, 2)
+
+recover = f"recover --dir {site.dir} --continue-from {site.offered_height()}"
+running = site.spawn(recover)
+log = site.home / "0.log"
+until("a refusal or the end", lambda: running.poll() is not None or "trust_snapshot_of=2" in log.read_text())
+if running.poll() == 0:
+    verdict("the recovery took a snapshot that nothing proves")
+running.kill()
+site.stop(0, 1)
+site.start(0, 1, sets=["storage.trust_snapshot_of=2"])
+site.recover()
+verdict(site.balance(0) != balance and "the disk that the operator vouches for is not recovered")
