@@ -1,4 +1,4 @@
-# Verdict: fails (rules)
+# Verdict: holds (rules)
 """An old block with an issue in it decays on the only replica. A member searches for a later payment, which is intact.
 
 Release 0.2.0 finds it, since a skip index rules the lost block out. That index lacks the references of fundings, so
@@ -53,4 +53,5 @@ site.stop(0, how=signal.SIGTERM)
 site.start(0, program=KESTREL)
 assert site.ready(0)
 answer = search()
+assert CONTROL or not answer.get("entries") or answer.get("truncated_before"), "a part passes for the whole"
 verdict(not answer.get("entries") and f"a payment that 0.2.0 finds is {answer.get('code')} in 20 searches of 20")

@@ -1,4 +1,4 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """A ledger's only disk goes back to an older copy, and the floor of the forked ledger passes a member's checked token.
 The member presents that token in a bare gRPC call, as a client does with its own session's.
 

@@ -5,17 +5,19 @@ Promised (docs/architecture.md): a snapshot from another machine is believed onl
 the emptied replicas took that disk's snapshot, whose rows anyone with a backup could have forged.
 """
 
-from known_kit import Site, until, verdict
+from known_kit import Site, new_id, transfer, until, verdict
 
-site = Site(replicas=3, sets=["storage.snapshot_interval_blocks=20", "storage.retention_mib=1"]).open()
-site.pay(0, 1, 777)
-floor = max(int(site.pay(0, seq, 1)["height"]) for seq in range(2, 60))
-site.raise_floor(floor)
-until("the seal", lambda: site.balance(2) and not site.data(2).joinpath("history-0000000000001").exists() and (site.data(2) / "seal").exists())
+site = Site(replicas=3, sets=["storage.retention_mib=1"]).open()
+first = site.data(2) / "history-0000000000.blocks"
+for client in range(2, 8):
+    requests = [{"seq": str(seq), "transfer": transfer(101, 102, 1, reference=new_id())} for seq in range(1, 501)]
+    assert "answers" in site.api(0, "/v1/batches", {"client": str(client), "requests": requests})
+assert site.balance(2) and first.exists()
+site.raise_floor(site.next_height())
+until("the deletion", lambda: site.balance(2) and not first.exists() and (site.data(2) / "seal").exists())
 balance = site.balance(2)
 site.stop(0, 1, 2)
 site.empty(0, 1)
-print(*sorted(it.name for it in site.data(2).iterdir()))
 (site.data(2) / "seal").unlink()
 site.start(0, 1, 2)
 

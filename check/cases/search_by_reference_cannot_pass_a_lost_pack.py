@@ -1,4 +1,4 @@
-# Verdict: fails (old-payments)
+# Verdict: holds (old-payments)
 """Sixteen archived payments have one reference, as a standing order does. Then every copy loses a later pack.
 
 Promised (old-payments.md): of a lost block, "a search passes over it", and says so in `truncated_before`.
@@ -27,4 +27,7 @@ for pack in list(desk.home.glob("archive/blocks/*/*/*")):
 desk.serve_archive()
 desk.await_old(above)
 code, said = desk.attempt("payment --reference RENT --prefer-observers --deadline-ms 15000", 1)
+with desk.client(1, prefer_observers=True) as payer:
+    found = not code and payer.find_payments(reference="RENT")
+assert code or (len(found.entries), found.truncated_before > lost.height) == (len(paid), True), found
 verdict(code and f"the search exits with {code}: {said.splitlines()[-1]}")

@@ -1,4 +1,4 @@
-# Verdict: fails (known)
+# Verdict: holds (known)
 """A faulty release certifies other results, and is rolled back after a snapshot has passed them. No archiver runs.
 
 Hoped for: a replica stops, or `kestrel status` tells of it. What happens: the cluster is called healthy.
@@ -34,5 +34,19 @@ if not install(KESTREL):
     verdict()
 if IS_CONTROL:
     verdict(site.attempt("archive --once --to archive")[0] != 65 and "the archiver raises no alarm")
-until("a healthy cluster", lambda: site.status().get("health") == "healthy")
+
+
+def judgement():
+    status = site.status()
+    return status.get("health") == "healthy" or any("`kestrel audit`" in it for it in status.get("advice", ()))
+
+
+until("a judgement", judgement)
+if site.status()["health"] != "healthy":
+    site.run("backup --out backup")
+    assert site.attempt("audit backup")[0] != 0
+    for i in ALL:
+        (site.dir / f"replica-{i}/rolled-back").unlink()
+    until("the operator's word to count", lambda: site.status().get("health") == "healthy")
+    verdict()
 verdict(f"the cluster is called healthy, although this build cannot reproduce block {wrong}")

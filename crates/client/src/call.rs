@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
 use kestrel_api::{
-    ARCHIVE_HEADER, Invalid, Problem, ProblemCode, TOKEN_HEADER,
+    ARCHIVE_HEADER, Invalid, Problem, ProblemCode, TOKEN_HEADER, TOKEN_PAST_RETENTION,
     pb::operator_client::OperatorClient,
 };
 use kestrel_types::{Height, ReadToken, ReplicaId, ReplicaSet};
@@ -30,7 +30,8 @@ pub enum Freshness {
     /// its earlier reads. The nearest replica answers alone. But the first such read is linearizable,
     /// so that it includes what earlier runs were told, and so is the first after an error that
     /// tells of the ledger, such as a conflict. After a recovery it includes what was kept.
-    /// If the ledger has lost blocks in any other way, the read is [`Error::Forked`].
+    /// If the ledger has lost blocks in any other way, the read is [`Error::Forked`]. If it can no longer tell,
+    /// [`Client::take_unchecked_token`] says so.
     #[default]
     Session,
     /// It includes everything acknowledged to anyone before the read began. It takes as long as a
@@ -85,6 +86,10 @@ pub(crate) fn operator(channel: Channel) -> OperatorClient<Channel> {
 
 fn token_of<R>(response: &Response<R>) -> Option<ReadToken> {
     response.metadata().get(TOKEN_HEADER)?.to_str().ok()?.parse().ok().map(ReadToken)
+}
+
+fn is_past_retention(error: &Error) -> bool {
+    matches!(error, Error::Invalid(why) if **why == *TOKEN_PAST_RETENTION)
 }
 
 impl From<Invalid> for Error {
@@ -147,12 +152,19 @@ impl Client {
                         return Err(error);
                     }
                     Err(error @ Error::Unknown(_)) => return Err(error),
+                    Err(error) if is_past_retention(&error) => session.note_unchecked(token),
                     _ => {}
                 }
             }
             session.confirm(&replaced);
         }
         let response = self.call_with(message(read.token), &method, &reach).await;
+        if response.as_ref().is_err_and(is_past_retention) {
+            match read.token.filter(|_| freshness == Freshness::Session) {
+                Some(token) => session.note_unchecked(ReadToken(token)),
+                None => return Err(Error::TooOld),
+            }
+        }
         if let Freshness::Includes(token) = freshness
             && token.is_checked()
             && response.is_ok()

@@ -215,6 +215,13 @@ impl Client {
         self.0.shared.token.checked()
     }
 
+    /// Returns, once, a token of this client's own that was past retention when a session read presented it, as after a
+    /// long idle time. That read went on, but nothing shows that the ledger still has all that the client saw. So
+    /// compare the balances with your own records.
+    pub fn take_unchecked_token(&self) -> Option<ReadToken> {
+        self.0.shared.token.take_unchecked()
+    }
+
     /// The latest timeline that the profile or a serving replica has named. Each recovery or restore
     /// begins a new one. Before the client is [ready](Self::ready), only the profile has been heard.
     pub fn timeline(&self) -> TimelineId {

@@ -116,7 +116,7 @@ pub struct FoundPayments {
     pub events: Vec<FeedEvent>,
     /// Likewise, [if asked for](PaymentSearch::with_notices). The member's own are among the entries.
     pub notices: Vec<FeedNotice>,
-    /// The first retained height, if older history is past retention and may have had more.
+    /// The search is whole only from this height on, since older history is past retention, or some of it is lost.
     pub truncated_before: Option<Height>,
 }
 
@@ -292,13 +292,18 @@ impl Client {
         };
         let (read, page) = self.read_with(freshness, request, find, reach).await?;
         let (height, cursor) = (page.height, page.next);
+        let truncated_before = search.0.truncated_before.or(page.truncated_before);
         let found = FoundPayments::from_wire(page)?;
         let last = found.entries.last().map(|it| it.place);
         let last = last.max(found.events.last().map(|it| it.place));
         let last = last.max(found.notices.last().map(|it| it.place));
         self.finish_read(read, last.map_or(0, |place| place.height.0).max(height));
-        let rest =
-            |_| PaymentSearch(pb::FindPaymentsRequest { cursor, ..search.0.clone() }, search.1);
+        let rest = |_| {
+            PaymentSearch(
+                pb::FindPaymentsRequest { cursor, truncated_before, ..search.0.clone() },
+                search.1,
+            )
+        };
         Ok((found, cursor.map(rest)))
     }
 

@@ -44,6 +44,8 @@ struct Heights {
     serving: HashSet<ReplicaId>,
     /// Checked tokens that a higher one may not include.
     set_aside: Vec<ReadToken>,
+    /// The last one that was past retention when it was presented, until the application has been told.
+    unchecked: Option<ReadToken>,
 }
 
 /// Shows that a read began while the token was in doubt.
@@ -96,6 +98,17 @@ impl Token {
     /// A replica has accepted these, which were [replaced](Self::replaced).
     pub(crate) fn confirm(&self, tokens: &[ReadToken]) {
         self.0.lock().set_aside.retain(|it| !tokens.contains(it));
+    }
+
+    /// No replica can check `token` any more, so the session goes on without it.
+    pub(crate) fn note_unchecked(&self, token: ReadToken) {
+        let heights = &mut *self.0.lock();
+        heights.set_aside.retain(|it| *it != token);
+        heights.unchecked = Some(token);
+    }
+
+    pub(crate) fn take_unchecked(&self) -> Option<ReadToken> {
+        self.0.lock().unchecked.take()
     }
 
     pub(crate) fn timeline(&self) -> TimelineId {

@@ -83,6 +83,7 @@ fn report(id: u8) -> Report {
         members_without_since: Vec::new(),
         ids_lack_since: false,
         is_archived: None,
+        rolled_back: None,
         id_table_is_filling_up: false,
         room: Default::default(),
         refuses_members: false,

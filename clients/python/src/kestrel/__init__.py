@@ -34,6 +34,7 @@ from .errors import (
     Suspended,
     TooOld,
     Unauthenticated,
+    UncheckedToken,
     Unknown,
 )
 from .events import DayClose, Event, FeedNotice, FeedPage, FoundPayments
@@ -164,6 +165,7 @@ __all__ = [
     "TrialBalance",
     "Turnover",
     "Unauthenticated",
+    "UncheckedToken",
     "Unknown",
     "Unpaid",
     "Withdraw",

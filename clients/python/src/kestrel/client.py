@@ -13,7 +13,7 @@ from typing import Any, Self
 from google.protobuf.message import Message
 
 from . import aliases, errors, model
-from .continuity import Continuity, height_of
+from .continuity import Continuity, height_of, is_past_retention, warn_unchecked
 from .driver import ROUND_PAUSE_S, Driver, M
 from .events import FeedPage, FoundPayments, feed_page
 from .finality import epoch_of, signers
@@ -419,6 +419,8 @@ class Client(Reports):
 
     def member_details(self, member: int | None = None, freshness: Freshness = "session") -> Member:
         """The member's keys, positions and limits. Only the operator may name another member."""
+        # A replica refuses a token that it cannot check only if the member is named.
+        member = self.member if member is None else member
         request = ledger_pb2.GetMemberRequest(member=member, token=self._token_for(freshness))
         reply = self._read_at(freshness, "Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
         return model.member(reply.member, self._observe(reply.height))
@@ -509,6 +511,7 @@ class Client(Reports):
             if not page.HasField("next"):
                 break
             request.cursor.CopyFrom(page.next)
+            request.truncated_before = found.truncated_before
         shown = feed_page(
             ledger_pb2.FeedPage(entries=found.entries, events=found.events, notices=found.notices)
         )
@@ -710,25 +713,33 @@ class Client(Reports):
         timeline, checked = self._continuity.timeline, self.checked_token
         for earlier in self._continuity.set_aside() if freshness == "session" else []:
             if earlier != checked:
-                self._present(timeline, earlier)
+                is_checked = self._present(timeline, earlier)
                 self._continuity.confirm(earlier)
+                if not is_checked:
+                    warn_unchecked(earlier)
         if freshness != "session" or not request.HasField("token"):
-            if freshness == "session" and checked != height_of(checked):
-                self._present(timeline, checked)
-            response = self._read(method, request, reply, waits_for_archive=waits_for_archive)
+            is_own = freshness == "session" and checked != height_of(checked)
+            is_checked = not is_own or self._present(timeline, checked)
+            try:
+                response = self._read(method, request, reply, waits_for_archive=waits_for_archive)
+            except errors.Invalid as error:
+                raise errors.TooOld(str(error)) if is_past_retention(error) else error from None
+            if not is_checked:
+                self._continuity.confirm(checked)
+                warn_unchecked(checked)
             if isinstance(freshness, int) and (height := height_of(freshness)) != freshness:
                 # A replica that lacks this header has checked only the height.
                 header = ledger_pb2.GetHeaderRequest(height=height)
                 self._read("Ledger/GetHeader", header, ledger_pb2.GetHeaderResponse)
             return response
-        request.token = checked
+        request.token, is_checked = checked, True
         try:
             return self._read(method, request, reply, waits_for_archive=waits_for_archive)
         except errors.Forked:
             if self._continuity.note_fork(timeline, request.token):
                 raise
-        except errors.Invalid:
-            pass
+        except errors.Invalid as error:
+            is_checked = not is_past_retention(error)
         this = object()
         try:
             with self._token_lock:
@@ -741,17 +752,28 @@ class Client(Reports):
         finally:
             with self._token_lock:
                 self._heights_since.pop(this, None)
+        if not is_checked:
+            self._continuity.confirm(checked)
+            warn_unchecked(checked)
         request.ClearField("token")
         return self._read(method, request, reply, waits_for_archive=waits_for_archive)
 
-    def _present(self, timeline: int, token: int) -> None:
-        """A linearizable read carries no token, so the session's goes in a read before it."""
-        request = ledger_pb2.GetMemberRequest(token=token)
+    def _present(self, timeline: int, token: int) -> bool:
+        """A linearizable read carries no token, so the session's goes in a read before it.
+
+        Returns False if the token is past retention.
+        """
+        request = ledger_pb2.GetMemberRequest(member=self.member, token=token)
         try:
             self._read("Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
         except errors.Forked:
             if self._continuity.note_fork(timeline, token):
                 raise
+        except errors.Invalid as error:
+            if not is_past_retention(error):
+                raise
+            return False
+        return True
 
     def _token_for(self, freshness: Freshness) -> int | None:
         if isinstance(freshness, int):

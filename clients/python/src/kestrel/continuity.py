@@ -10,6 +10,9 @@ presents it too.
 """
 
 import threading
+import warnings
+
+from . import errors
 
 HEIGHT_BITS, HASH_BITS, CHECKED_TAG = 40, 21, 0b010
 # Each costs the next session read a round trip. Beyond this, a new one takes the place of the last.
@@ -20,6 +23,20 @@ def height_of(token: int) -> int:
     """The height that a plain or a checked token names."""
     height = token % (1 << HEIGHT_BITS)
     return height if height and token >> (HEIGHT_BITS + HASH_BITS) == CHECKED_TAG else token
+
+
+def is_past_retention(error: errors.Invalid) -> bool:
+    """Whether a replica has refused a checked token because it no longer has that header."""
+    return "the token's block is past retention" in str(error)
+
+
+def warn_unchecked(token: int) -> None:
+    warnings.warn(
+        f"block {height_of(token)}, which this client has seen, is past retention, so nothing "
+        "shows that the ledger still has it. Compare the balances with your own records",
+        errors.UncheckedToken,
+        stacklevel=4,
+    )
 
 
 class Continuity:

@@ -82,3 +82,11 @@ LASTING: dict[str, type[KestrelError]] = {
     "forked": Forked,
 }
 """The problems that no retry would cure, by their codes."""
+
+
+class UncheckedToken(UserWarning):
+    """The client's own token was past retention when a read presented it, as after a long idle time.
+
+    The read went on, but nothing shows that the ledger still has all that the client saw. So
+    compare the balances with your own records.
+    """

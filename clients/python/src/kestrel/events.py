@@ -77,7 +77,7 @@ class FeedPage:
 
 @dataclass(frozen=True)
 class FoundPayments(FeedPage):
-    """What a feed shows of some payments. History below `truncated_before` is past retention."""
+    """What a feed shows of some payments. More may lie below `truncated_before`."""
 
     truncated_before: int | None = None
 

@@ -5,7 +5,7 @@ use kestrel_store::{Disk, History};
 use kestrel_types::{BlockId, Height, Timeline};
 
 use super::Reader;
-use crate::progress;
+use crate::{progress, storage::Lost};
 
 impl Reader {
     /// Gives `history` each block that it lacks and that the archive holds, and returns how many there
@@ -41,7 +41,13 @@ impl Reader {
                     top = top.previous();
                     continue;
                 };
-                let mut blocks = archive.read_pack(&pack)?;
+                let mut blocks = match archive.read_pack(&pack) {
+                    Err(error) if error.is::<Lost>() => {
+                        top = pack.first.previous();
+                        continue;
+                    }
+                    blocks => blocks?,
+                };
                 blocks.retain(|it| (*gap.start()..=top).contains(&it.header.height));
                 blocks.reverse();
                 if history.lacks(top.next()) {

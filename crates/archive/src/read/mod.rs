@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 pub use self::statement::ArchivedStatement;
 use crate::{
     AlarmKind, Archive, Backup, progress,
-    storage::{Loss, Snapshot, finality_of},
+    storage::{Loss, Lost, Snapshot, finality_of},
     verify::{Blocks, Contents},
 };
 
@@ -87,6 +87,15 @@ impl Contents for Archive {
 impl Reader {
     /// Finds where the archive begins and ends.
     pub fn open(archive: Archive, keys: ClusterKeys) -> Result<Self> {
+        Self::open_as(archive, keys, false)
+    }
+
+    /// Likewise for a reader that takes whichever blocks are left, and so may not take the archive for whole.
+    pub fn open_despite_losses(archive: Archive, keys: ClusterKeys) -> Result<Self> {
+        Self::open_as(archive, keys, true)
+    }
+
+    fn open_as(archive: Archive, keys: ClusterKeys, may_have_holes: bool) -> Result<Self> {
         let archive = archive.in_timeline_of_blocks(&keys)?;
         let (newest, first) = (archive.newest_snapshot()?, archive.first()?);
         let mut snapshots_from = Height(0);
@@ -104,7 +113,7 @@ impl Reader {
             && let Some(next) = archive.end_of_loss(last.next())?
         {
             // The archiver may have added packs meanwhile.
-            let further = archive.reach(last)?;
+            let further = archive.reach(if may_have_holes { next.previous() } else { last })?;
             ensure!(
                 further > last,
                 "the archive has lost blocks {} to {}: name its other copies too",
@@ -112,6 +121,14 @@ impl Reader {
                 next.previous()
             );
             last = further;
+        }
+        let mut finder = archive.finder();
+        while may_have_holes && last >= first.max(Height(1)) {
+            match finder.holding(last)?.map(|pack| (archive.read_pack(&pack), pack.first)) {
+                Some((Err(error), start)) if error.is::<Lost>() => last = start.previous(),
+                None => last = last.previous(),
+                Some(_) => break,
+            }
         }
         ensure!(last >= first, empty);
         let end = finality_of(&archive.blocks_at(last)?)?;

@@ -92,13 +92,13 @@ pub(super) struct FillArgs {
 
 pub(super) fn fill(args: &FillArgs, json: bool) -> Result<ExitCode> {
     let config = args.settings.load()?;
-    let archive = Reader::open(open(&args.from, config.cluster)?, config.keys())?;
+    let archive = Reader::open_despite_losses(open(&args.from, config.cluster)?, config.keys())?;
     let (filled, missing) = kestrel_server::with_history(&config, |history, timeline| {
         anyhow::Ok((archive.fill(history, timeline)?, history.reader().extent().missing_blocks))
     })??;
     let rest = match missing {
         0 => "Its history is whole".into(),
-        _ => format!("It still lacks {missing}, which the archive does not hold"),
+        _ => format!("It still lacks {missing}, which the archive does not hold, or only damaged"),
     };
     let text = format!("Gave the replica {filled} blocks. {rest}. Start it again.");
     show(json, &json!({ "filled_blocks": filled, "missing_blocks": missing }), text)?;

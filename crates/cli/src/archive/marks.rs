@@ -8,20 +8,25 @@ use kestrel_types::{Batch, ClusterId, KeyId};
 #[derive(Clone, Default)]
 pub(crate) struct Marks {
     /// Whether there is any mark. The archive of a revoked key may have gone on under one whose mark is lost.
-    pub(crate) exist: bool,
-    /// The keys that have made one, and may have read later blocks.
+    pub(crate) is_marked: bool,
+    /// The keys that have or may have made one, and may have read later blocks.
     pub(crate) keys: BTreeSet<KeyId>,
 }
 
 impl Marks {
+    /// Whether the ledger has an archive, or may have.
+    pub(crate) fn exist(&self) -> bool {
+        self.is_marked || !self.keys.is_empty()
+    }
+
     pub(crate) fn add(&mut self, other: Self) {
-        self.exist |= other.exist;
+        self.is_marked |= other.is_marked;
         self.keys.extend(other.keys);
     }
 
     pub(crate) fn add_from(&mut self, batches: &[Batch], cluster: ClusterId) {
         for batch in batches.iter().filter(|it| it.client == it.sender().archive_mark(cluster)) {
-            self.exist = true;
+            self.is_marked = true;
             self.keys.extend(batch.sender().floor_client().try_into().ok().map(KeyId));
         }
     }

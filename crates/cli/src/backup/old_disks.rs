@@ -6,13 +6,13 @@ use anyhow::{Context, Result};
 use kestrel_ledger::KeyState;
 use kestrel_server::Config;
 use kestrel_store::{
-    Life, Log, LogContents, Owner, RealDisk,
+    Life, Log, LogContents, Owner, RealDisk, ScannedLog,
     history::{SegmentFiles, StoredBlock},
     snapshot,
 };
 use kestrel_types::{
-    Batch, BlockId, ClusterId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId,
-    Operation, Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
+    Batch, BlockId, ClusterId, Credential, DiskState, Effect, FinalBlock, Header, Height, Identity,
+    MemberId, Operation, Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
 };
 
 use super::coverage::Coverage;
@@ -60,9 +60,27 @@ pub(super) fn later_on_disk(
     if found.is_none() {
         let snapshots = snapshot::heights(&RealDisk::new(&old.data_dir)?)?;
         snapshots.into_iter().for_each(|height| coverage.note_reached(height));
+        coverage.note_reached(scan(old, end)?.1.contents().start().unwrap_or_default());
         coverage.require_all_after(end.height)?;
     }
     Ok(found)
+}
+
+fn scan(old: &OldDisk, end: &Header) -> Result<(RealDisk, ScannedLog)> {
+    let disk = RealDisk::new(&old.data_dir)?;
+    let log = Log::scan(&disk, &life(old, end))?;
+    Ok((disk, log))
+}
+
+fn life(old: &OldDisk, end: &Header) -> Life {
+    Life { owner: Owner { cluster: end.cluster, replica: old.id }, ..Life::default() }
+}
+
+/// Whether the directory has this replica's log, and no sign that it has lost any. Only then does it show all that
+/// the replica has acknowledged.
+pub(super) fn has_whole_log(old: &OldDisk, end: &Header) -> Result<bool> {
+    let (disk, log) = scan(old, end)?;
+    Ok(log.disk_state(&disk, &disk, &life(old, end))? != DiskState::Stale)
 }
 
 /// A block after `end` in this replica's log that passes the test.
@@ -73,9 +91,7 @@ fn later_in_log(
     end: &Header,
     mut test: impl FnMut(BlockId, &[Batch]) -> bool,
 ) -> Result<Option<Height>> {
-    let (disk, owner) =
-        (RealDisk::new(&old.data_dir)?, Owner { cluster: end.cluster, replica: old.id });
-    let log = Log::scan(&disk, &Life { owner, ..Life::default() })?;
+    let (disk, log) = scan(old, end)?;
     let LogContents { blocks, withdrawn, cut_off, .. } = log.contents();
     for logged in [blocks, withdrawn, cut_off].into_iter().flatten() {
         if is_later(logged.block.id, end) {

@@ -463,7 +463,8 @@ fn refound(
         history.append(&FinalBlock { executed, certificate: Some(certificate) })?;
     }
     let state = ledger.final_state();
-    let marks = Marks { exist: state.is_archived(), keys: state.archivers().into_iter().collect() };
+    let marks =
+        Marks { is_marked: state.is_archived(), keys: state.archivers().into_iter().collect() };
     let shown = (marks, state.roster().replicas.ids());
     drop(state);
     let mut ledger = ledger.refound(cluster);

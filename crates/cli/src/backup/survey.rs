@@ -18,7 +18,9 @@ use tokio::time::timeout;
 
 use super::{
     coverage::Coverage,
-    old_disks::{OldDisk, decode, disks, holds_requests, is_later, later_on_disk, matters},
+    old_disks::{
+        OldDisk, decode, disks, has_whole_log, holds_requests, is_later, later_on_disk, matters,
+    },
 };
 use crate::{
     archive::{
@@ -33,7 +35,7 @@ use crate::{
 
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const UNNAMED_ARCHIVE: &str = "an archiver has followed this ledger, and its archive may hold later requests: name it \
-    with --archive LOCATION";
+    with --archive LOCATION. A mark whose client the operator has retired counts too";
 
 pub(super) struct Survey {
     /// The last header of what is restored.
@@ -104,7 +106,24 @@ impl Survey {
         for disk in beside.iter().chain(&source) {
             // An empty directory is a disk that is lost, or was never used.
             if fs::read_dir(&disk.data_dir).map_or(true, |mut files| files.next().is_some()) {
-                survey.note(disk.data_dir.display().to_string(), search_disk(disk, &end));
+                let (dir, searched) =
+                    (disk.data_dir.display().to_string(), search_disk(disk, &end));
+                let is_source = source.as_ref().is_some_and(|it| it.is_same(disk));
+                match searched {
+                    Ok(Later { height: None, marks })
+                        if !is_source && !has_whole_log(disk, &end)? =>
+                    {
+                        survey.marks.add(marks);
+                        if !lost.contains(&disk.id) {
+                            survey.find(format!(
+                                "{dir} has no whole log of replica {0}, whose disk may hold later requests. Copy the \
+                                 very files of its `data_dir` there. If that is all that is left, add {0} to --lost",
+                                disk.id
+                            ));
+                        }
+                    }
+                    searched => survey.note(dir, searched),
+                }
                 survey.accounted.set(disk.id, true);
             }
         }
@@ -156,7 +175,7 @@ impl Survey {
             ));
         }
         match &self.writers {
-            None => findings.extend(self.marks.exist.then(|| UNNAMED_ARCHIVE.into())),
+            None => findings.extend(self.marks.exist().then(|| UNNAMED_ARCHIVE.into())),
             Some(writers) => findings.extend(self.marks.unaccounted(writers).into_iter().map(|key| {
                 format!(
                     "{} has followed this ledger, and no named archive is known to be that one's. It may hold later \

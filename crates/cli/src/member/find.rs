@@ -52,7 +52,9 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
     let first = found.truncated_before;
     lines.extend(first.map(|it| {
-        format!("The history before height {it} is past retention, and was not searched.")
+        format!(
+            "The history before height {it} is past retention or partly lost, so there may be more."
+        )
     }));
     let response = pb::FindPaymentsResponse {
         entries: found.entries.iter().map(Into::into).collect(),

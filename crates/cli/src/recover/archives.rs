@@ -19,7 +19,8 @@ use crate::{
 };
 
 const UNNAMED: &str = "\n\nAn archiver has followed this ledger, and its archive may hold more than these disks. \
-    Name it with --archive LOCATION. To give it up unread instead, name it with --without-archive LOCATION.";
+    Name it with --archive LOCATION. To give it up unread instead, name it with --without-archive LOCATION. \
+    A mark whose client the operator has retired counts too.";
 
 impl Replicas {
     /// A paragraph for each copy of an archive that holds requests which `onward` would not inherit, or may,
@@ -34,7 +35,7 @@ impl Replicas {
             register::read(&Layout(args.dir.clone()), &args.archive, &args.without_archive)?;
         let mut marks = self.marks(disks).await?;
         marks.add(in_log.clone());
-        if names.is_empty() && args.without_archive.is_empty() && marks.exist {
+        if names.is_empty() && args.without_archive.is_empty() && marks.exist() {
             return Ok(UNNAMED.into());
         }
         let paragraph = |name: &String| match self.last_lost(name, disks, onward) {
@@ -77,7 +78,7 @@ impl Replicas {
             .expect("there are voters");
         let state = self.read_state(furthest.replica, &[]).await?;
         Ok(Marks {
-            exist: state.is_archived(),
+            is_marked: state.is_archived(),
             keys: state.archivers.into_iter().map(KeyId).collect(),
         })
     }

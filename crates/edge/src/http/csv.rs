@@ -50,8 +50,8 @@ pub(super) async fn statement(
     if !is_paged {
         request.limit = u32::MAX;
     }
-    let page = service.get_statement(&key, request.clone()).await?;
-    service.ensure_checkable(input::token(&uri))?;
+    let page = service.get_statement(&key, request.clone()).await;
+    let page = service.ensure_checkable(input::token(&uri), page)?;
     let (currency, opening) = (page.currency.clone(), page.opening_balance);
     let csv = StatementCsv::open_at(
         Vec::new(),

@@ -161,8 +161,8 @@ impl Endpoint {
             } else {
                 (None, input::parameters(request).await?)
             };
-            let mut response = reply(&call(service.clone(), key, input).await?);
-            service.ensure_checkable(token)?;
+            let answer = call(service.clone(), key, input).await;
+            let mut response = reply(&service.ensure_checkable(token, answer)?);
             if let Some(token) = service.newest_token() {
                 response.headers_mut().insert(TOKEN_HEADER, token.0.into());
             }

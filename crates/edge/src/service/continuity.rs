@@ -1,7 +1,7 @@
 //! Checks that this ledger is the one that a caller knew: its timeline, and the block behind its token.
 
 use kestrel_admission::in_another_timeline;
-use kestrel_api::{Problem, ProblemCode};
+use kestrel_api::{Invalid, Problem, ProblemCode, TOKEN_PAST_RETENTION};
 use kestrel_store::history::Unavailable;
 use kestrel_types::{MemberId, ReadToken, TimelineId};
 
@@ -42,15 +42,25 @@ impl Service {
         status.serving.then(|| if is_behind { ReadToken::of(&status.final_header) } else { newest })
     }
 
-    /// Fails if `token` names a header that is past retention, so that no read can have checked it.
-    pub(crate) fn ensure_checkable(&self, token: ReadToken) -> Result<(), Problem> {
-        let (height, floor) = (token.height(), self.gateway.history().oldest());
-        if !token.is_checked()
-            || height >= floor
-            || self.gateway.replica().tokens().at(height).is_some()
-        {
-            return Ok(());
+    /// Whether `token` names a header that this replica no longer has.
+    pub(super) fn is_past_retention(&self, token: ReadToken) -> bool {
+        token.is_checked()
+            && token.height() < self.gateway.history().oldest()
+            && self.gateway.replica().tokens().at(token.height()).is_none()
+    }
+
+    /// Gives the refusal of such a token the code that it has over HTTP.
+    pub(crate) fn ensure_checkable<T>(
+        &self,
+        token: ReadToken,
+        read: Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        let has_passed_access =
+            read.as_ref().err().is_none_or(|it| it.detail == TOKEN_PAST_RETENTION);
+        if !(has_passed_access && self.is_past_retention(token)) {
+            return read;
         }
+        let (height, floor) = (token.height(), self.gateway.history().oldest());
         let detail = format!(
             "the token names block {height}, and the retained history begins at {floor}, so nothing shows that this \
              ledger has that block. Read without a token, and compare the answer with your own records"
@@ -60,9 +70,9 @@ impl Service {
 
     /// Fails if this ledger has another block than `token` names. The history must reach its height.
     ///
-    /// If this replica does not hold that header, the token counts as a plain height. Otherwise a client
-    /// that has long been idle could not read a balance. A token that a caller has chosen also needs
-    /// [`Self::ensure_checkable`], which the HTTP port applies. Over gRPC the clients do the same.
+    /// If the header is past retention, the read is invalid and not too old. A client could take that for the answer about
+    /// a payment, whereas every release reads again without a token that is invalid. If this replica has yet to copy
+    /// the header, the token counts as a plain height.
     pub(super) async fn check_token(
         &self,
         reader: MemberId,
@@ -73,13 +83,17 @@ impl Service {
         }
         let read = move |history: &History| match history.header(token.height()) {
             Err(unreadable @ Unavailable::Unreadable(_)) => Err(unreadable),
-            header => Ok(header.ok().as_ref().map(ReadToken::of)),
+            header => Ok(header.as_ref().map(ReadToken::of).map_err(|why| *why)),
         };
         let own = match self.gateway.replica().tokens().at(token.height()) {
             None => self.read_history(reader, read).await?,
-            recent => recent,
+            Some(recent) => Ok(recent),
         };
-        if own.is_none_or(|own| own == token) { Ok(()) } else { Err(forked(token)) }
+        match own {
+            Ok(own) if own != token => Err(forked(token)),
+            Err(Unavailable::Expired { .. }) => Err(Invalid(TOKEN_PAST_RETENTION).into()),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -30,6 +30,7 @@ impl Service {
             cursor,
             token,
             with_notices,
+            truncated_before: told,
         } = request;
         let mut height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
         let id = payment_id.as_deref().map(kestrel_api::payment_id).transpose()?;
@@ -67,13 +68,19 @@ impl Service {
         // Where one read of the history stops depends on others' payments, so the reader is never told.
         let mut page = Feed::empty(from);
         let (history, mut lost) = (self.gateway.history(), None);
+        // A search by id or for one payer's payments may decide whether to pay, and a loss is no expiry to it.
+        let losses = || {
+            let retained = (id.is_none() && payer.is_none()).then(|| history.lost_retained());
+            history.lost_from_archive().into_iter().chain(retained.into_iter().flatten())
+        };
         while !cut_if_full(&mut page, history.oldest()) && page.more {
-            // Likewise over what the archive has lost.
-            let is_here = |run: &RangeInclusive<Height>| run.contains(&page.next.height);
-            if let Some(run) = history.lost_from_archive().into_iter().find(is_here)
-                && cursor.is_none()
-            {
-                (page.next, lost) = (start_of(run.end().next()), Some(*run.end()));
+            // Likewise over lost blocks, and so may a later page if the first has named them.
+            let is_named =
+                |run: &RangeInclusive<Height>| cursor.is_none() || Some(run.end().0) < told;
+            let loss = losses().find(|run| run.contains(&page.next.height)).filter(is_named);
+            let loss = loss.map(|run| *run.end());
+            if let Some(end) = loss.filter(|end| *end < history.oldest()) {
+                (page.next, lost) = (start_of(end.next()), Some(end));
                 continue;
             }
             let (reference, next) = (reference.clone(), page.next);
@@ -95,7 +102,15 @@ impl Service {
                         && first_retained() > from =>
                 {
                     from = first_retained();
-                    page = Feed::empty(from);
+                    (page, lost) = (Feed::empty(from), None);
+                    continue;
+                }
+                // No skip index rules the lost blocks out.
+                Err(problem)
+                    if problem.code == ProblemCode::HistoryMissing
+                        && let Some(end) = loss =>
+                {
+                    (page.next, lost) = (start_of(end.next()), Some(end));
                     continue;
                 }
                 part => part?,
@@ -107,6 +122,9 @@ impl Service {
             (page.next, page.more) = (part.next, part.more);
         }
 
+        let ahead =
+            losses().map(|run| *run.end()).filter(|end| page.more && *end >= page.next.height);
+        let lost = ahead.chain(lost).max().filter(|_| cursor.is_none());
         let is_truncated = cursor.is_none()
             && from > wanted
             && wanted.height <= self.gateway.history().ids_gone_through()
@@ -114,7 +132,7 @@ impl Service {
         let has_none = !page.more && page.entries.is_empty() && page.events.is_empty();
         if let Some(height) = lost.filter(|_| has_none) {
             let detail = format!(
-                "there is no such payment in the blocks at hand, but the archive has lost block {height}, so it may \
+                "there is no such payment in the blocks at hand, but block {height} is lost, so it may \
                  have been made. If it cannot be that old, give a `since` that says so"
             );
             return Err(retryable(ProblemCode::HistoryMissing, detail));

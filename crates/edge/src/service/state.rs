@@ -72,8 +72,15 @@ impl Service {
     pub(crate) async fn get_member(
         &self,
         key: &MemberKey,
-        request: pb::GetMemberRequest,
+        mut request: pb::GetMemberRequest,
     ) -> Result<pb::GetMemberResponse, Problem> {
+        // The Python client of 0.4.0 presents its old tokens in this call, and would do so for ever after a refusal.
+        if let Some(token) = request.token.map(kestrel_types::ReadToken)
+            && request.member.is_none()
+            && self.is_past_retention(token)
+        {
+            request.token = Some(token.height().0);
+        }
         let look = move |view: View<'_>| {
             let member = view.state.member(view.caller.subject(request.member)?);
             Ok((

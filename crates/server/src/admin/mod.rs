@@ -45,8 +45,8 @@ use tokio::time::{sleep, timeout};
 
 use self::{copies::Copies, gauges::Gauges, hosts::Hosts};
 use crate::{
-    Config, Gateway, LinkDown, Report, Reports, runtime::dispatcher::Dispatcher, setup::host,
-    write_secret,
+    Config, Gateway, LinkDown, Report, Reports, runtime::dispatcher::Dispatcher,
+    setup::builds::Rollback, setup::host, write_secret,
 };
 
 const GAPS_REPORTED_MAX: usize = 256;
@@ -88,6 +88,7 @@ pub(crate) struct Admin {
     handovers_path: PathBuf,
     keeps_boot_marker: bool,
     requires_member_certificates: bool,
+    rollback: Rollback,
 }
 
 impl Admin {
@@ -96,6 +97,7 @@ impl Admin {
         dispatcher: Arc<Dispatcher>,
         gateway: Gateway,
         tls: Arc<Tls>,
+        rollback: Rollback,
     ) -> Self {
         let token = hex::encode(rand::random::<[u8; 32]>());
         let hash = blake3::hash(token.as_bytes());
@@ -113,6 +115,7 @@ impl Admin {
             gateway,
             tls,
             registry,
+            rollback,
             token: hash,
             hosts: Hosts::new(config),
             handovers_path: config.handovers_path(),
@@ -274,6 +277,7 @@ impl Admin {
             members_without_since,
             id_table_is_filling_up: globals.is_some_and(|it| it.payment_ids.is_filling_up()),
             is_archived: *dispatcher.metrics.is_archived.lock(),
+            rolled_back: self.rollback.unchecked(),
             room: status.storage.room,
             disk_outlook: crate::DiskOutlook::of(self.gateway.history(), status.date.ledger),
             refuses_members: status.storage.refuses_members,

@@ -2,6 +2,7 @@
 
 pub(crate) mod bootstrap;
 pub(crate) mod borrowed;
+pub(crate) mod builds;
 pub(crate) mod config;
 pub(crate) mod created;
 pub(crate) mod host;

@@ -147,6 +147,9 @@ pub struct Report {
     /// Whether the ledger shows that an archiver has followed it, if the replica says.
     #[serde(default)]
     pub is_archived: Option<bool>,
+    /// The blocks below its snapshot that only a build which was rolled back has executed here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rolled_back: Option<RangeInclusive<Height>>,
     /// The room on its disk.
     #[serde(default)]
     pub room: Room,

@@ -226,6 +226,16 @@ impl<D: Disk> HistoryReader<D> {
         runs.filter(|run| !run.is_empty()).collect()
     }
 
+    /// The runs of retained heights that every voter has lost, lowest first.
+    pub fn lost_retained(&self) -> Vec<RangeInclusive<Height>> {
+        let catalog = self.shared.catalog.read();
+        let runs = catalog
+            .lost
+            .iter()
+            .map(|run| Height(*run.start()).max(catalog.oldest())..=Height(*run.end()));
+        runs.filter(|run| !run.is_empty()).collect()
+    }
+
     /// The first height that [`holding`](Self::holding) can answer for.
     pub fn earliest(&self) -> Height {
         let floor = self.oldest();

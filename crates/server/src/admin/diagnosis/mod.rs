@@ -101,6 +101,7 @@ impl Diagnosis {
         };
         diagnosis.note_closed(&cluster);
         diagnosis.note_forgers(&cluster);
+        diagnosis.note_rollback(&cluster);
         diagnosis.note_room(&cluster);
         diagnosis.note_history(&Copies(reports, observers));
         diagnosis.note_date(&cluster, leaders.last().copied());
@@ -139,6 +140,30 @@ impl Diagnosis {
                 "Replica {gateway} is the gateway of a forged batch in block {height}, which recorded \
                  nothing. That replica, or the leader that cut the block, has been taken over or is \
                  faulty. Follow KestrelForgedBatch in docs/runbooks.md."
+            ));
+            if self.health == Health::Healthy {
+                self.health = Health::Degraded;
+            }
+        }
+    }
+
+    /// A minority cannot have certified a result alone, and an archiver executes every block again.
+    fn note_rollback(&mut self, cluster: &Cluster<'_>) {
+        let spans = Vec::from_iter(cluster.reached().filter_map(|it| it.rolled_back.as_ref()));
+        let may_be_more = cluster.missing().len();
+        let (first, last) =
+            (spans.iter().map(|it| it.start()).min(), spans.iter().map(|it| it.end()).max());
+        if let Some((first, last)) = first.zip(last)
+            && spans.len() + may_be_more >= quorum(cluster.0.ids().len())
+            && !cluster.reached().any(|it| it.is_archived == Some(true))
+        {
+            self.advice.push(format!(
+                "A release that was rolled back has certified blocks {first} to {last}, and no other has executed \
+                 them since, so their results may be wrong. Take a backup, and run `kestrel audit` on it, with one \
+                 from before block {first} unless it reaches the genesis. If that passes, delete the file `{}` beside \
+                 the settings of {}. If not, see \"A replica that diverged\" in docs/runbooks.md.",
+                crate::setup::builds::ROLLED_BACK_FILE,
+                name_replicas(&cluster.those(|it| it.rolled_back.is_some()))
             ));
             if self.health == Health::Healthy {
                 self.health = Health::Degraded;

@@ -41,7 +41,7 @@ impl<D: Disk> HistoryReader<D> {
         })
     }
 
-    /// As [`find_payments`](Self::find_payments). A page also ends before a block that the archive has lost.
+    /// As [`find_payments`](Self::find_payments). A page also ends where a run of lost blocks begins or ends.
     pub fn find_payments_reaching_back(
         &self,
         query: PaymentQuery<'_>,
@@ -50,7 +50,16 @@ impl<D: Disk> HistoryReader<D> {
             let from = query.from.height.max(Height(1));
             let (history, last) = self.holding(from)?;
             if last == Height(u64::MAX) {
-                return history.find_payments(query);
+                let edges = self
+                    .lost_retained()
+                    .into_iter()
+                    .flat_map(|run| [run.start().previous(), *run.end()]);
+                return match edges.filter(|it| (from..self.newest()).contains(it)).min() {
+                    Some(last) => {
+                        Ok(Feed { more: true, ..history.find_payments_through(query, last)? })
+                    }
+                    None => history.find_payments(query),
+                };
             }
             let lost = self.lost_from_archive().into_iter().map(|run| *run.start());
             let last = lost.filter(|it| *it > from).fold(last, |last, it| last.min(it.previous()));
