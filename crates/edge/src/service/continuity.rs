@@ -83,7 +83,7 @@ impl Service {
         }
         let read = move |history: &History| match history.header(token.height()) {
             Err(unreadable @ Unavailable::Unreadable(_)) => Err(unreadable),
-            header => Ok(header.as_ref().map(ReadToken::of).map_err(|why| *why)),
+            header => Ok(header.map(|it| ReadToken::of(&it))),
         };
         let own = match self.gateway.replica().tokens().at(token.height()) {
             None => self.read_history(reader, read).await?,
