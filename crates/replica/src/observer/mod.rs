@@ -7,7 +7,8 @@
 //! same exchange tells it how [recent](crate::recency) it is. A peer *confirms* a survey once it knows that
 //! it had itself missed nothing when the survey arrived. All that was acknowledged before the survey was
 //! sent then lies at or below that peer's final height. A voter knows that from a majority, with all its
-//! checks on their disks and memories, and an observer from such a confirmation.
+//! checks on their disks and memories, and an observer from such a confirmation. Another observer may have been
+//! stolen, so its word counts only while no voter confirms.
 
 mod surveyors;
 
@@ -30,6 +31,9 @@ const RECENT_FOR: Duration = Duration::from_secs(10);
 const SERVING_FOR: Duration = Duration::from_secs(2);
 /// A linearizable read has a block made if there has been none for this long, so that its date is recent.
 const BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
+/// Once no voter has confirmed a survey for this long, observers' confirmations count. Once it has not been current
+/// for as long, it no longer waits for its source.
+const PATIENCE: Duration = Duration::from_secs(1);
 /// The source is surveyed this often in each heartbeat interval, since new blocks wait for that.
 pub(crate) const SURVEYS_PER_HEARTBEAT: u32 = 3;
 /// The other peers need only stay live.
@@ -41,6 +45,8 @@ pub(crate) struct Observer {
     surveys: VecDeque<(Duration, Option<Height>)>,
     /// The final state includes all that was acknowledged to anyone before this.
     current_at: Option<Duration>,
+    /// When the last survey was sent that a voter has confirmed.
+    voter_confirmed: Option<Duration>,
     /// The last final height, and a moment after which that block became final.
     last_block: (Height, Option<Duration>),
     /// Reads wait for a block above this height, which somebody must cause.
@@ -68,6 +74,13 @@ impl Observer {
         self.current_at.is_some_and(|at| now < at + SERVING_FOR)
     }
 
+    /// Whether voters have long told of blocks that it lacks, whatever its source says.
+    pub(crate) fn is_held_back(&self) -> bool {
+        self.voter_confirmed
+            .zip(self.current_at)
+            .is_some_and(|(told, current)| told >= current + PATIENCE)
+    }
+
     /// Begins a survey, and says whether every peer gets it or only the source.
     pub(crate) fn survey(&mut self, Clock { monotonic: now, raw, .. }: Clock) -> (Survey, bool) {
         while self.surveys.pop_front_if(|(sent, _)| *sent + RECENT_FOR <= now).is_some() {}
@@ -89,11 +102,20 @@ impl Observer {
 
     /// Takes note of the survey that a heartbeat confirms. Returns when that was sent, and how far a read
     /// from before then must find the state.
-    pub(crate) fn on_heartbeat(&mut self, heartbeat: &Heartbeat) -> Option<(Duration, Height)> {
+    pub(crate) fn on_heartbeat(
+        &mut self,
+        heartbeat: &Heartbeat,
+        is_voter: bool,
+    ) -> Option<(Duration, Height)> {
         // A machine that was restored with its memory may hear of surveys that it has yet to send.
         let place =
             self.surveys.binary_search_by_key(&heartbeat.answers?, |(sent, _)| *sent).ok()?;
         let (sent, confirmed) = &mut self.surveys[place];
+        if is_voter {
+            self.voter_confirmed = self.voter_confirmed.max(Some(*sent));
+        } else if self.voter_confirmed.is_some_and(|at| *sent < at + PATIENCE) {
+            return None;
+        }
         let height = confirmed.map_or(heartbeat.final_height, |it| it.min(heartbeat.final_height));
         *confirmed = Some(height);
         Some((*sent, height.max(self.wants_block_above.map_or(height, Height::next))))

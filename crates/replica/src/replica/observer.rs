@@ -132,7 +132,8 @@ impl Replica {
         if heartbeat.is_answer
             && !self.is_between_epochs()
             && let Mode::Observing(observer, _) = &mut self.mode
-            && let Some((sent, height)) = observer.on_heartbeat(&heartbeat)
+            && let Some((sent, height)) =
+                observer.on_heartbeat(&heartbeat, self.shell.peers.voters().contains(from))
         {
             self.gateway.on_surveyed(survey_number(sent), height, &mut self.shell.context());
         }
@@ -197,7 +198,10 @@ impl Replica {
                 (!chain.contains(closing.id()) || may_be_rival)
                     && (is_supplied || self.disks.disk_state() != DiskState::Stale)
             }
-            None => observer::should_pull(chain, self.certifier.certified().height, cx),
+            None => {
+                observer.is_held_back()
+                    || observer::should_pull(chain, self.certifier.certified().height, cx)
+            }
         };
         if self.log.writer.is_timeline_synced() && should_pull {
             catch_up.advance(false, &self.log, cx);

@@ -154,7 +154,6 @@ fn no_vote_goes_to_times_that_reached_the_log_unjudged() {
 
 /// Replica 4 follows the observer 3, and hears every voter too.
 #[test]
-#[should_panic(expected = "an observer is current on an old state")]
 fn a_stolen_observer_keeps_no_follower_on_an_old_state() {
     let (source, follower) = (ReplicaId(3), 4);
     let (mut machines, mut now) = ([0, 1, 2, 3, 4].map(start), Duration::ZERO);
@@ -198,7 +197,7 @@ fn a_stolen_observer_keeps_no_follower_on_an_old_state() {
     let [voter, _] = run(Some(honest.final_header.height));
     let [_, misled] = run(Some(honest.final_header.height));
     assert!(
-        !misled.serving || misled.final_header.height >= voter.final_header.height,
+        misled.serving && misled.final_header.height >= voter.final_header.height,
         "an observer is current on an old state"
     );
 }
