@@ -22,7 +22,7 @@ A further secret that the archiver makes or keeps changes nothing. It is stolen 
 | Who must be waited for? | Any one other key that is in force and has made a report. | Every key that has marked the ledger. An archiver of 0.4.0, or a key that was replaced and never revoked, would then stop the floor at the upgrade. |
 | When does an archiver report? | At each review of the floor, if another archiver's key has marked the ledger. It must have no alarm, and hold every block from the floor on. | Always. A lone archiver would add a request each minute for nobody. |
 
-The archiver reads the others' reports from the blocks that it executes, and asks for no more than they allow. Otherwise a slower second archiver would have every rise refused.
+The gateway [tells the archiver](../bugs/retention/archiver-forgets-the-others-report.md) the others' last report, and it asks for no more than that allows. Otherwise a slower second archiver would have every rise refused.
 
 **Cost:** while one of two archivers is down the floor waits, so the disks need the same room as for a lone archiver's outage. A thief of a spare archiver's key can hold the floor back until that is revoked. Each archiver adds one refused request a minute.
 

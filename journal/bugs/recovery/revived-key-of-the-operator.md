@@ -17,7 +17,7 @@ Both commands name those keys, and `open` revokes each that takes no order, exce
 ## Test
 
 `check/cases/recovery_revives_a_listed_key_of_the_operator.py`.
-[`recovery_revives_an_operators_key_under_approvals.py`](../../../check/cases/recovery_revives_an_operators_key_under_approvals.py) shows that the key stays valid if its revocation takes an order, and is expected to fail.
+[`recovery_revives_an_operators_key_under_approvals.py`](../../../check/cases/recovery_revives_an_operators_key_under_approvals.py) shows that `open` [now refuses](revoked-key-is-back-after-a-recovery.md) if its revocation takes an order.
 
 ## Cost
 

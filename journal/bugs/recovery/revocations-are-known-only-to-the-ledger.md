@@ -1,6 +1,6 @@
 # A recovery or a restore brought back keys that were known to be revoked
 
-**Status:** fixed for a revocation that was made with the cluster's own directory. A restore also finds one on a disk there. Any other must still come from the operator.
+**Status:** fixed for a revocation that was made with the cluster's own directory. A restore also finds one on a disk there, and [the replicas now keep lists too](revoked-key-is-back-after-a-recovery.md).
 
 ## How it showed
 

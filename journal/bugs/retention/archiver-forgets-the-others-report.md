@@ -1,9 +1,9 @@
-# An archiver forgets the other's report at a snapshot
+# An archiver forgot the other's report at a snapshot
 
-**Status:** open.
+**Status:** fixed.
 
-An independent test of [the second archiver](../../decisions/second-archiver.md) found this. An archiver knows only the reports in the blocks that it has executed since its last snapshot. If it starts while the other's last report lies below that, it frees nothing until the other reports again, and says that there is no report. The gateway would have allowed the rise. It affects a second archiver that runs less often than daily, and loses nothing.
+An independent test of [the second archiver](../../decisions/second-archiver.md) found this. An archiver knew only the reports in the blocks that it had executed since its last snapshot. If it started while the other's last report lay below that, it freed nothing until the other reported again, although the gateway would have allowed the rise.
 
-Asking anyway would reread up to 256 packs each minute for as long as the other is down, only to be refused. The gateway should tell the archiver the reported height instead.
+The gateway now tells an archiver's key the reported height, in the status that the archiver already reads for the retention. It is the same lookup that checks the floor, and the archiver's own record of reports is deleted. That costs one lookup by number a minute.
 
-`archiver_forgets_the_others_report_at_a_snapshot.py` is expected to fail.
+`archiver_forgets_the_others_report_at_a_snapshot.py` shows it.

@@ -1,6 +1,6 @@
 # A lost block of the operator's stops every search by reference
 
-**Status:** open. A fix was tried and undone, and none is possible for a member whose funding the block may hold, unless a page can say that it is incomplete.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A search [first reads the operator's old blocks](funding-is-not-found-by-referen
 
 ## Fix
 
-None stands.
+A search by reference passes over retained blocks that every voter has said it lacks, and says so in `truncated_before`, as for [a lost pack](../retention/search-cannot-pass-a-lost-pack.md). If it finds nothing, it is still `history_missing`. A search by id or for one payer's payments never passes over them: `file send` looks for earlier copies so, and takes `truncated_before` to mean that retention has ended its duty.
 
 ## What was tried or ruled out
 
@@ -25,7 +25,7 @@ A search could pass over the block for a member that the block does not mention.
 
 ## Test
 
-`check/cases/lost_block_of_the_operators_stops_every_search.py` is expected to fail. `search_omits_a_funding_that_the_peers_hold.py` guards the next attempt.
+`check/cases/lost_block_of_the_operators_stops_every_search.py` holds, and `search_omits_a_funding_that_the_peers_hold.py` shows that a gap which a peer can fill is not passed over.
 
 ## Cost
 

@@ -114,3 +114,28 @@ async fn a_session_whose_payment_old_disks_have_lost_stays_forked() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_past_retention_is_told_once_and_the_read_goes_on() -> Result<()> {
+    let (cluster, only) = (launch(1).await?, ReplicaId(0));
+    let (bank, busy) = (client(&cluster)?, client(&cluster)?);
+    bank.submit(1, Seq(1), one_cent()).await?;
+    bank.balance(PAYER, Freshness::Session).await?;
+    let old = bank.checked_token();
+    busy.submit(1, Seq(2), one_cent()).await?;
+    let floor = busy.submit(1, Seq(3), one_cent()).await?.place.height;
+    cluster.raise_floor(floor).await?;
+    // A replica remembers recent tokens until it restarts.
+    cluster.kill(only);
+    cluster.start_all()?;
+    let is_expired = || async {
+        (busy.balance(PAYER, Freshness::Includes(old)).await == Err(Error::TooOld)).then_some(())
+    };
+    eventually(is_expired).await.expect("the replica knows its floor");
+
+    for told in [Some(old), None] {
+        assert!(bank.balance(PAYER, Freshness::Session).await?.height >= floor);
+        assert_eq!(bank.take_unchecked_token(), told);
+    }
+    Ok(())
+}

@@ -1,0 +1,18 @@
+# `recover` and `restore` overlooked places that the ledger knew of
+
+**Status:** fixed.
+
+An independent test of the operator's tools refuted the stated limit that they give up only what they cannot see. In each of these, the command exited with 0 and gave up an acknowledged payment that another medium held.
+
+| What was overlooked | Cause | Fix | Test |
+|---|---|---|---|
+| A second archive | One named location satisfied all marks. | Each archive records its archivers' keys, and each marked key in force needs an archive. Those that record none count as one together, since nothing tells them from copies. | both `*_overlooks_a_second_archive.py` |
+| A mark in the kept log | Only the final state was asked. | The best log's other blocks count too. | `recover_overlooks_the_archivers_mark_in_the_log.py` |
+| A mark that a retirement erased | A retired client has used no number. | An archiver's key in force whose mark's client is retired counts as marked. | `retirement_erases_the_archivers_mark.py` |
+| A stopped observer | Only voters had to be found. | Observers and released voters must be found or named as lost. | `restore_overlooks_a_stopped_observer.py` |
+| A voter that the profile predates | The voters came from the profile. | The source's roster counts too, once the source is verified. | `restore_overlooks_voters_that_its_profile_predates.py` |
+| A disk copied one level too deep, or in part | Any directory that was not empty counted as compared. | It needs that replica's log, with no sign of a loss. | both `restore_takes_*_copy_for_the_disk.py` |
+
+## Cost
+
+A restore of a cluster with observers needs them in `--lost`, and so does a disk with a damaged log. An archive that 0.4.0 wrote under several keys, or a wide retirement of the operator's clients, makes the commands ask for an archive that does not exist. `--without-archive 0:KEY` and `--give-up-after` answer that.
