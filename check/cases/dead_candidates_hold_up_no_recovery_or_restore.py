@@ -24,6 +24,6 @@ assert site.balance(1) == balance
 site.stop(*VOTERS)
 site.reboot(*VOTERS)
 site.dir.rename("old")
-site.run(f"restore backup --dir {site.dir} --replicas 3 --base-port {site.port} --profile old/cluster.toml")
+site.run(f"restore backup --dir {site.dir} --replicas 3 --base-port {site.port} --profile old/cluster.toml --lost 7,8")
 site.found(is_restored=True)
 verdict("candidate" in site.run("roster show") and "a restored cluster has candidates")

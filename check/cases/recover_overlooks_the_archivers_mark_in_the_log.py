@@ -3,7 +3,7 @@
 log. Its replica was slow, and had not made that block final.
 
 Promised (docs/archive.md): `recover` knows by the mark that an archive exists, and refuses until it is named or given
-up. What happens: it lists the mark among the requests that it executes, exits with 0, and gives up the archive's payment.
+up. What happens: it lists the mark among the requests that it executes, exits with 0, and gives the payment up.
 Cause: `is_archived` (cli/src/recover/archives.rs) reads only the final state. With --control the replica is not slow.
 """
 

@@ -1,5 +1,5 @@
 # Verdict: holds (K35)
-"""The only disk that is left has lost the proof of its seal, and the floor has passed the genesis.
+"""The only disk that is left has lost its sealed snapshot, and the floor has passed the genesis.
 
 Promised (docs/architecture.md): a snapshot from another machine is believed only with a certified seal. What happened:
 the emptied replicas took that disk's snapshot, whose rows anyone with a backup could have forged.
@@ -7,7 +7,7 @@ the emptied replicas took that disk's snapshot, whose rows anyone with a backup 
 
 from known_kit import Site, new_id, transfer, until, verdict
 
-site = Site(replicas=3, sets=["storage.retention_mib=1"]).open()
+site = Site(replicas=3, sets=["storage.snapshot_interval_blocks=20", "storage.retention_mib=1"]).open()
 first = site.data(2) / "history-0000000000.blocks"
 for client in range(2, 8):
     requests = [{"seq": str(seq), "transfer": transfer(101, 102, 1, reference=new_id())} for seq in range(1, 501)]
@@ -15,10 +15,21 @@ for client in range(2, 8):
 assert site.balance(2) and first.exists()
 site.raise_floor(site.next_height())
 until("the deletion", lambda: site.balance(2) and not first.exists() and (site.data(2) / "seal").exists())
+
+
+def snapshots():
+    return sorted(site.data(2).glob("snapshot-[0-9]*"))
+
+
+# It keeps the last two, and the sealed one.
+later = f"snapshot-{int(site.next_height()) + 20:020}"
+until("two later snapshots", lambda: site.balance(2) and sum(it.name > later for it in snapshots()) >= 2, pause_s=0)
 balance = site.balance(2)
 site.stop(0, 1, 2)
 site.empty(0, 1)
-(site.data(2) / "seal").unlink()
+# The later ones may still need its rows.
+sealed = snapshots()[0]
+sealed.rename(sealed.with_name(sealed.name.replace("-", "-layer-")))
 site.start(0, 1, 2)
 
 recover = f"recover --dir {site.dir} --continue-from {site.offered_height()}"

@@ -25,6 +25,7 @@ for member in 1, 3:
 assert site.gained(201) == site.gained(203) == 0
 site.stop(*others)
 site.empty(*others)
+site.lose_lists_of_revocations()
 site.start(0, 1, 2)
 
 both = "--revoked 1:1 --revoked 3:1"

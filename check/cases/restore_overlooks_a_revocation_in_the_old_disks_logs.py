@@ -22,6 +22,7 @@ for _ in range(3):
     assert all(site.api(i, "/v1/accounts/201", member=2)["account"] for i in range(3))
 site.stop(0, 1, 2)
 site.reboot(0, 1, 2)
+site.lose_lists_of_revocations()
 for file, size in () if IS_CONTROL else synced.items():
     os.truncate(file, size)
 

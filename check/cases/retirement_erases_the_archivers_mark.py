@@ -3,7 +3,7 @@
 Later two disks of three are lost, and only the archive holds the last payment.
 
 Promised (docs/archive.md): by the mark, `recover` and `restore` "refuse until it is named or given up". What happens:
-the retirement erases the mark with no warning, and `recover` gives the payment up. The disk's history still has the mark.
+the retirement erases the mark with no warning, and `recover` gives the payment up.
 Cause: `FinalState::is_archived` (ledger/src/final_state.rs) asks `is_used`, which is false for a retired client, and
 `member retire-clients` spares only the clients of files. With --control nothing is retired.
 """

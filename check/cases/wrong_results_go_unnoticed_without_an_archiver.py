@@ -43,8 +43,7 @@ def judgement():
 
 until("a judgement", judgement)
 if site.status()["health"] != "healthy":
-    site.run("backup --out backup")
-    assert site.attempt("audit backup")[0] != 0
+    assert site.attempt("backup --out backup")[0] or site.attempt("audit backup")[0]
     for i in ALL:
         (site.dir / f"replica-{i}/rolled-back").unlink()
     until("the operator's word to count", lambda: site.status().get("health") == "healthy")

@@ -11,7 +11,7 @@ An independent test of the operator's tools refuted the stated limit that they g
 | A mark that a retirement erased | A retired client has used no number. | An archiver's key in force whose mark's client is retired counts as marked. | `retirement_erases_the_archivers_mark.py` |
 | A stopped observer | Only voters had to be found. | Observers and released voters must be found or named as lost. | `restore_overlooks_a_stopped_observer.py` |
 | A voter that the profile predates | The voters came from the profile. | The source's roster counts too, once the source is verified. | `restore_overlooks_voters_that_its_profile_predates.py` |
-| A disk copied one level too deep, or in part | Any directory that was not empty counted as compared. | It needs that replica's log, with no sign of a loss. | both `restore_takes_*_copy_for_the_disk.py` |
+| A disk copied one level too deep, or in part | Any directory that was not empty counted as compared. | It needs that replica's log, with no part missing. | both `restore_takes_*_copy_for_the_disk.py` |
 
 ## Cost
 

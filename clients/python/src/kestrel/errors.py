@@ -85,7 +85,7 @@ LASTING: dict[str, type[KestrelError]] = {
 
 
 class UncheckedToken(UserWarning):
-    """The client's own token was past retention when a read presented it, as after a long idle time.
+    """The client's own token was past retention at a read, as after a long idle time.
 
     The read went on, but nothing shows that the ledger still has all that the client saw. So
     compare the balances with your own records.

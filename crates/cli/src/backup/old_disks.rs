@@ -11,8 +11,8 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    Batch, BlockId, ClusterId, Credential, DiskState, Effect, FinalBlock, Header, Height, Identity,
-    MemberId, Operation, Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
+    Batch, BlockId, ClusterId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId,
+    Operation, Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
 };
 
 use super::coverage::Coverage;
@@ -68,19 +68,15 @@ pub(super) fn later_on_disk(
 
 fn scan(old: &OldDisk, end: &Header) -> Result<(RealDisk, ScannedLog)> {
     let disk = RealDisk::new(&old.data_dir)?;
-    let log = Log::scan(&disk, &life(old, end))?;
+    let owner = Owner { cluster: end.cluster, replica: old.id };
+    let log = Log::scan(&disk, &Life { owner, ..Life::default() })?;
     Ok((disk, log))
 }
 
-fn life(old: &OldDisk, end: &Header) -> Life {
-    Life { owner: Owner { cluster: end.cluster, replica: old.id }, ..Life::default() }
-}
-
-/// Whether the directory has this replica's log, and no sign that it has lost any. Only then does it show all that
-/// the replica has acknowledged.
+/// Whether the directory has this replica's log, with no sign that a part is missing.
+/// Otherwise it may be a bad copy of a disk that holds more.
 pub(super) fn has_whole_log(old: &OldDisk, end: &Header) -> Result<bool> {
-    let (disk, log) = scan(old, end)?;
-    Ok(log.disk_state(&disk, &disk, &life(old, end))? != DiskState::Stale)
+    Ok(scan(old, end)?.1.is_whole())
 }
 
 /// A block after `end` in this replica's log that passes the test.

@@ -140,7 +140,7 @@ async fn the_operator_is_shown_the_requests_and_must_choose() -> Result<()> {
     let (is_done, said) = recover(&cluster, &go_on)?;
     ensure!(!is_done && said.contains("add --cut or --keep"), "{said}");
     // From here on, the command knows only the keys that it is given.
-    fs::remove_file(cluster.dir().join("revocations"))?;
+    sh(&cluster.dir(), "rm revocations && rm -f replica-*/revocations")?;
     for (options, words) in [
         (" --revoked 1:1", "add --cut or --keep"),
         (" --revoked 1", "such as 7:2"),

@@ -119,10 +119,10 @@ async fn a_session_whose_payment_old_disks_have_lost_stays_forked() -> Result<()
 async fn a_token_past_retention_is_told_once_and_the_read_goes_on() -> Result<()> {
     let (cluster, only) = (launch(1).await?, ReplicaId(0));
     let (bank, busy) = (client(&cluster)?, client(&cluster)?);
-    bank.submit(1, Seq(1), one_cent()).await?;
+    _ = bank.submit(1, Seq(1), one_cent()).await?;
     bank.balance(PAYER, Freshness::Session).await?;
     let old = bank.checked_token();
-    busy.submit(1, Seq(2), one_cent()).await?;
+    _ = busy.submit(1, Seq(2), one_cent()).await?;
     let floor = busy.submit(1, Seq(3), one_cent()).await?.place.height;
     cluster.raise_floor(floor).await?;
     // A replica remembers recent tokens until it restarts.

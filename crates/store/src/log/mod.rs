@@ -110,6 +110,11 @@ impl ScannedLog {
         &self.0.contents
     }
 
+    /// Whether there is a log, and it shows no loss by itself.
+    pub fn is_whole(&self) -> bool {
+        self.0.loss.is_none()
+    }
+
     /// What opening it will find, unless other files show that it has lost records.
     pub fn disk_state<D: Disk>(
         &self,
