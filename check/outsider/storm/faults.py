@@ -466,6 +466,9 @@ class Storm(Faults):
         self.up(*victims)
 
     def kestrel(self, *words, seconds=2 * PATIENCE_S):
+        # The record has no place for a lost revocation that `open` repeats, so these lists count as lost too.
+        for listed in self.cluster.directory.glob("replica-*/revocations"):
+            listed.unlink()
         command = ["timeout", "--signal=KILL", seconds, self.cluster.binary, *words]
         return subprocess.run([*map(str, command)], capture_output=True, text=True)
 

@@ -9,6 +9,8 @@ An independent test of the operator's tools refuted the stated limit that they g
 | A second archive | One named location satisfied all marks. | Each archive records its archivers' keys, and each marked key in force needs an archive. Those that record none count as one together, since nothing tells them from copies. | both `*_overlooks_a_second_archive.py` |
 | A mark in the kept log | Only the final state was asked. | The best log's other blocks count too. | `recover_overlooks_the_archivers_mark_in_the_log.py` |
 | A mark that a retirement erased | A retired client has used no number. | An archiver's key in force whose mark's client is retired counts as marked. | `retirement_erases_the_archivers_mark.py` |
+| An archive that was moved | The abandoned copy stood for it. | A copy that ends below the floor accounts for no key. One that was abandoned later than that still does. | `recover_takes_an_abandoned_copy_for_the_archive.py` |
+| An observer that the profile predates | `recover` asked only those of the profile. | The roster of the furthest disk's state counts too. | `recover_overlooks_an_observer_that_its_profile_predates.py` |
 | A stopped observer | Only voters had to be found. | Observers and released voters must be found or named as lost. | `restore_overlooks_a_stopped_observer.py` |
 | A voter that the profile predates | The voters came from the profile. | The source's roster counts too, once the source is verified. | `restore_overlooks_voters_that_its_profile_predates.py` |
 | A disk copied one level too deep, or in part | Any directory that was not empty counted as compared. | It needs that replica's log, with no part missing. | both `restore_takes_*_copy_for_the_disk.py` |

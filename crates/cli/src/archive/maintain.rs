@@ -92,8 +92,20 @@ pub(super) struct FillArgs {
 
 pub(super) fn fill(args: &FillArgs, json: bool) -> Result<ExitCode> {
     let config = args.settings.load()?;
+    let blank = || {
+        let dir = config.data_dir.display();
+        format!(
+            "{dir} holds no block, so it has no gap to fill. Mount the disk, or let the replica catch up first"
+        )
+    };
+    let is_log = |it: std::fs::DirEntry| it.file_name().to_string_lossy().starts_with("log-");
+    let has_log =
+        std::fs::read_dir(&config.data_dir).is_ok_and(|files| files.flatten().any(is_log));
+    anyhow::ensure!(has_log, blank());
     let archive = Reader::open_despite_losses(open(&args.from, config.cluster)?, config.keys())?;
     let (filled, missing) = kestrel_server::with_history(&config, |history, timeline| {
+        let reader = history.reader();
+        anyhow::ensure!(reader.newest() > Height(0) || !reader.gaps().is_empty(), blank());
         anyhow::Ok((archive.fill(history, timeline)?, history.reader().extent().missing_blocks))
     })??;
     let rest = match missing {

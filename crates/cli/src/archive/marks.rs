@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_types::{Batch, ClusterId, KeyId};
+use kestrel_archive::Reader;
+use kestrel_types::{Batch, ClusterId, ClusterKeys, Height, KeyId};
 
 /// What a ledger, or a part of its log, shows of its archives.
 #[derive(Clone, Default)]
@@ -11,6 +12,8 @@ pub(crate) struct Marks {
     pub(crate) is_marked: bool,
     /// The keys that have or may have made one, and may have read later blocks.
     pub(crate) keys: BTreeSet<KeyId>,
+    /// The ledger's floor.
+    pub(crate) floor: Height,
 }
 
 impl Marks {
@@ -22,6 +25,7 @@ impl Marks {
     pub(crate) fn add(&mut self, other: Self) {
         self.is_marked |= other.is_marked;
         self.keys.extend(other.keys);
+        self.floor = self.floor.max(other.floor);
     }
 
     pub(crate) fn add_from(&mut self, batches: &[Batch], cluster: ClusterId) {
@@ -31,32 +35,46 @@ impl Marks {
         }
     }
 
-    /// The keys of which none of these archives is known to be.
+    /// The keys of which none of these archives is known to be. A copy that ends below the floor was abandoned.
     pub(crate) fn unaccounted(&self, named: &Writers) -> Vec<KeyId> {
-        let left = Vec::from_iter(self.keys.difference(&named.keys).copied());
-        // Nothing tells such archives from the copies of one.
-        if left.len() > usize::from(named.has_unknown) { left } else { Vec::new() }
+        let current = Vec::from_iter(
+            named.0.iter().filter(|it| it.end.is_none_or(|end| end.next() >= self.floor)),
+        );
+        let is_named = |key: &KeyId| current.iter().any(|it| it.keys.contains(key));
+        let left = Vec::from_iter(self.keys.iter().copied().filter(|key| !is_named(key)));
+        // Nothing tells several archives that name no key from the copies of one.
+        let has_unknown = current.iter().any(|it| it.keys.is_empty());
+        if left.len() > usize::from(has_unknown) { left } else { Vec::new() }
     }
 }
 
 /// The keys with which some archives were written.
 #[derive(Default)]
-pub(crate) struct Writers {
-    pub(crate) keys: BTreeSet<KeyId>,
-    /// Whether one of them cannot be read, or does not say.
-    has_unknown: bool,
+pub(crate) struct Writers(Vec<Written>);
+
+struct Written {
+    /// There are none if it cannot be read, or does not say.
+    keys: Vec<KeyId>,
+    /// Its last block, if that is known and matters.
+    end: Option<Height>,
 }
 
 impl Writers {
-    pub(crate) fn of<'a>(locations: impl Iterator<Item = &'a String>, cluster: ClusterId) -> Self {
-        let mut writers = Self::default();
-        for location in locations {
-            let archive = super::open(std::slice::from_ref(location), cluster);
-            let keys = archive.and_then(|it| it.writers()).unwrap_or_default();
-            writers.has_unknown |= keys.is_empty();
-            writers.keys.extend(keys);
-        }
-        writers
+    pub(crate) fn add(&mut self, location: &str, keys: &ClusterKeys) {
+        let archive = super::open(&[location.into()], keys.cluster).ok();
+        let writers = archive.as_ref().and_then(|it| it.writers().ok()).unwrap_or_default();
+        let reader = archive.and_then(|it| Reader::open(it, keys.clone()).ok());
+        self.0.push(Written { keys: writers, end: reader.map(|it| it.end.header.height) });
+    }
+
+    pub(crate) fn add_given_up(&mut self, location: &str, cluster: ClusterId) {
+        let keys = super::open(&[location.into()], cluster).and_then(|it| it.writers());
+        self.0.push(Written { keys: keys.unwrap_or_default(), end: None });
+    }
+
+    /// The operator has given up this key's archive.
+    pub(crate) fn excuse(&mut self, key: KeyId) {
+        self.0.push(Written { keys: vec![key], end: None });
     }
 }
 

@@ -26,13 +26,17 @@ use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt}
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
     Epoch, FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey,
-    Operation, Outcome, Parcel, Power, ReplicaId, ReplicaSet, Request, Role, RulesSet, Seq,
-    SigningKey, Term, Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
+    Operation, Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term,
+    Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::{name_missing, old_disks, survey::Survey, warn_if_given_up};
+use super::{
+    name_missing, old_disks,
+    survey::{Places, Survey},
+    warn_if_given_up,
+};
 use crate::{
     archive::TimelineChoice,
     archive::marks::Marks,
@@ -444,7 +448,7 @@ fn refound(
     disk: &RealDisk,
     cluster: ClusterId,
     keys: &[SigningKey],
-) -> Result<((Ledger, [MemberKey; 2]), (Marks, ReplicaSet))> {
+) -> Result<((Ledger, [MemberKey; 2]), Places)> {
     let owner = HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
     let mut history = History::open_at(disk.clone(), HistoryOptions::default(), owner)?;
     history.give_up_through(backup.manifest.first.previous())?;
@@ -463,9 +467,12 @@ fn refound(
         history.append(&FinalBlock { executed, certificate: Some(certificate) })?;
     }
     let state = ledger.final_state();
-    let marks =
-        Marks { is_marked: state.is_archived(), keys: state.archivers().into_iter().collect() };
-    let shown = (marks, state.roster().replicas.ids());
+    let marks = Marks {
+        is_marked: state.is_archived(),
+        floor: state.globals().floor,
+        keys: state.archivers().into_iter().collect(),
+    };
+    let shown = Places { marks, replicas: state.roster().replicas.ids() };
     drop(state);
     let mut ledger = ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;

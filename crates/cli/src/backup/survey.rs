@@ -51,6 +51,12 @@ pub(super) struct Survey {
     accounted: ReplicaSet,
 }
 
+/// The archives and the replicas that a ledger's state knows of.
+pub(super) struct Places {
+    pub(super) marks: Marks,
+    pub(super) replicas: ReplicaSet,
+}
+
 /// The first later block with requests that a search has met, and the archivers' marks that it passed.
 #[derive(Default)]
 struct Later {
@@ -80,8 +86,10 @@ impl Survey {
         let (layout, profile) = (old.layout(), old.cluster.load()?);
         let copies = Vec::from_iter(copies.iter().map(|it| it.to_string_lossy().into_owned()));
         let archives = register::read(&layout, archives, &copies)?;
-        let writers = (!(copies.is_empty() && archives.is_empty()))
-            .then(|| Writers::of(copies.iter().chain(&archives), end.cluster));
+        let mut writers = None::<Writers>;
+        for name in copies.iter().chain(&archives) {
+            writers.get_or_insert_default().add(name, &profile.keys());
+        }
         let (released, dropped) = (profile.released(), DroppedKeys::load(&layout).ok());
         let released = released.iter().filter(|(_, it)| {
             dropped.as_ref().is_none_or(|dropped| !dropped.contains(&it.public_key))
@@ -156,7 +164,7 @@ impl Survey {
     }
 
     /// Takes in the archives and the replicas that the source itself shows. The profile may be older than that.
-    pub(super) fn note_source(&mut self, (marks, replicas): (Marks, ReplicaSet)) {
+    pub(super) fn note_source(&mut self, Places { marks, replicas }: Places) {
         self.marks.add(marks);
         replicas.iter().for_each(|id| self.expected.set(id, true));
     }
@@ -178,7 +186,7 @@ impl Survey {
             None => findings.extend(self.marks.exist().then(|| UNNAMED_ARCHIVE.into())),
             Some(writers) => findings.extend(self.marks.unaccounted(writers).into_iter().map(|key| {
                 format!(
-                    "{} has followed this ledger, and no named archive is known to be that one's. It may hold later \
+                    "{} has followed this ledger, and no named archive that reaches the floor is known to be that one's. It may hold later \
                      requests: name it with --archive LOCATION",
                     name_archiver(key)
                 )

@@ -4,7 +4,7 @@ use std::thread;
 
 use anyhow::Result;
 use kestrel_archive::Reader;
-use kestrel_types::{BlockId, KeyId, Timeline};
+use kestrel_types::{BlockId, Height, KeyId, Timeline};
 
 use super::{Args, Replicas, kept_for_sure, plan::Disk};
 use crate::{
@@ -51,14 +51,17 @@ impl Replicas {
             ),
         };
         let unnamed = || {
-            let given_up = args.without_archive.iter().filter(|it| parse_ids(it).is_none());
-            let mut writers = Writers::of(names.iter().chain(given_up), self.profile.cluster);
-            writers
-                .keys
-                .extend(args.without_archive.iter().filter_map(|it| Some(parse_ids(it)?.key)));
+            let (mut writers, keys) = (Writers::default(), self.profile.keys());
+            names.iter().for_each(|name| writers.add(name, &keys));
+            for name in &args.without_archive {
+                match parse_ids(name) {
+                    Some(id) => writers.excuse(id.key),
+                    None => writers.add_given_up(name, keys.cluster),
+                }
+            }
             String::from_iter(marks.unaccounted(&writers).into_iter().map(|key| {
                 format!(
-                    "\n\nThis ledger was followed by {}, and no named archive is known to be that one's. It may hold \
+                    "\n\nThis ledger was followed by {}, and no named archive that reaches the floor is known to be that one's. It may hold \
                      more than these disks, so name it with --archive LOCATION. If it is named already, or to give it \
                      up unread, add --without-archive 0:{key}",
                     name_archiver(key)
@@ -72,15 +75,9 @@ impl Replicas {
 
     /// The archivers' marks in the state of the disk that is final furthest.
     async fn marks(&self, disks: &[Disk]) -> Result<Marks> {
-        let furthest = disks
-            .iter()
-            .max_by_key(|it| (it.final_term, it.final_height))
-            .expect("there are voters");
-        let state = self.read_state(furthest.replica, &[]).await?;
-        Ok(Marks {
-            is_marked: state.is_archived(),
-            keys: state.archivers.into_iter().map(KeyId).collect(),
-        })
+        let state = self.furthest_state(disks).await?;
+        let (is_marked, floor) = (state.is_archived(), Height(state.floor));
+        Ok(Marks { is_marked, floor, keys: state.archivers.into_iter().map(KeyId).collect() })
     }
 
     /// Names the archive's requests that `onward` would be the first to give up, or the state that may hold some.

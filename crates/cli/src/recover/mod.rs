@@ -151,7 +151,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
         let elsewhere =
-            replicas.ask_observers(&layout).await.advice(&disks, &args.without_observer);
+            replicas.ask_observers(&layout, &disks).await?.advice(&disks, &args.without_observer);
         ensure!(
             elsewhere.is_empty(),
             "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
@@ -169,7 +169,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
     let (plan, mut elsewhere) = (replicas.plan(&disks), String::new());
     if args.continue_from.is_none() && !matches!(plan, Ok(Plan::Nothing)) {
-        let observed = replicas.ask_observers(&layout).await;
+        let observed = replicas.ask_observers(&layout, &disks).await?;
         (summary["observers"], elsewhere) =
             (observed.json(), observed.advice(&disks, &args.without_observer));
     }

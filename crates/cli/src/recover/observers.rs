@@ -1,9 +1,10 @@
 //! What the observers and the released voters hold. It may be more than any voter's disk that is left.
 
+use anyhow::Result;
 use futures_util::future::join_all;
 use kestrel_api::pb;
 use kestrel_client::{ReplicaProfile, ping_replica};
-use kestrel_types::{BlockId, Height, ReplicaMap, Term};
+use kestrel_types::{BlockId, Height, ReplicaId, ReplicaMap, Roster, Term};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -31,8 +32,26 @@ impl From<pb::PingResponse> for Holding {
 }
 
 impl Replicas {
-    pub(super) async fn ask_observers(&self, layout: &Layout) -> Observed {
+    pub(super) async fn ask_observers(&self, layout: &Layout, disks: &[Disk]) -> Result<Observed> {
         let (mut profile, keys) = (self.profile.clone(), self.profile.keys());
+        let dropped = DroppedKeys::load(layout).ok();
+        let is_dropped =
+            |it: &ReplicaProfile| dropped.as_ref().is_some_and(|all| all.contains(&it.public_key));
+        // The profile may be from before an observer was added.
+        let roster = self.furthest_state(disks).await?.roster.filter(|it| !it.replicas.is_empty());
+        let roster = roster.map(Roster::try_from).transpose()?.unwrap_or_default();
+        let is_new = |id: &ReplicaId| {
+            self.profile.observers.get(*id).is_none() && keys.roster().replicas.get(*id).is_none()
+        };
+        for id in roster.observers().iter().filter(is_new) {
+            let address = roster.replicas[id].client_address.clone();
+            let added = roster.key(id).map(|&public_key| ReplicaProfile { address, public_key });
+            added
+                .into_iter()
+                .filter(|it| !is_dropped(it))
+                .for_each(|it| profile.observers.insert(id, it));
+        }
+        let listed = profile.observers.ids();
         for id in
             keys.roster().observers().iter().filter(|id| self.profile.observers.get(*id).is_none())
         {
@@ -49,14 +68,10 @@ impl Replicas {
         };
         let answers = join_all(profile.observers.ids().iter().map(ask)).await.into_iter();
         // The last handover also lists those that have been dropped since.
-        let (released, dropped) = (self.profile.released(), DroppedKeys::load(layout).ok());
-        let is_dropped =
-            |it: &ReplicaProfile| dropped.as_ref().is_some_and(|all| all.contains(&it.public_key));
-        let is_listed = |id| {
-            self.profile.observers.get(id).is_some()
-                || released.get(id).is_some_and(|it| !is_dropped(it))
-        };
-        Observed(answers.filter(|(id, it)| it.is_some() || is_listed(*id)).collect())
+        let released = self.profile.released();
+        let is_listed =
+            |id| listed.contains(id) || released.get(id).is_some_and(|it| !is_dropped(it));
+        Ok(Observed(answers.filter(|(id, it)| it.is_some() || is_listed(*id)).collect()))
     }
 }
 

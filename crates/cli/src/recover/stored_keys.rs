@@ -5,7 +5,7 @@ use kestrel_api::pb;
 use kestrel_types::{Height, Identity, RecoveryOrder, ReplicaId};
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_INTERVAL, Replicas};
+use super::{POLL_INTERVAL, Replicas, plan::Disk};
 use crate::revocations::ExactKey;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,8 +79,14 @@ impl Replicas {
         Ok(stored)
     }
 
+    /// What the final state of the disk that is final furthest says of the archives and the roster.
+    pub(super) async fn furthest_state(&self, disks: &[Disk]) -> Result<pb::RecoverResponse> {
+        let furthest = disks.iter().max_by_key(|it| (it.final_term, it.final_height));
+        self.read_state(furthest.expect("there are voters").replica, &[]).await
+    }
+
     /// A replica's answer, with what its final state says of these keys and of an archive.
-    pub(super) async fn read_state(
+    async fn read_state(
         &self,
         replica: ReplicaId,
         ids: &[Identity],

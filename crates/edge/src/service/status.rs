@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_ledger::FinalState;
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, BlockId, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature,
-    Verifier,
+    Block, BlockId, DiskState, Epoch, Finality, Height, Incarnation, MemberKey, RecoveryOrder,
+    Signature, Verifier,
 };
 use tokio::sync::watch;
 
@@ -93,11 +94,17 @@ impl Service {
             })?;
         let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
         let keys = self.stored_keys(request.read_keys.as_ref()).await?;
-        let (mut is_archived, mut archivers) = (None, Vec::new());
-        if request.read_keys.is_some() {
-            let look = self.gateway.inspect(|it, _| (Some(it.is_archived()), it.archivers()));
-            (is_archived, archivers) = look.await.map_err(super::turned_away)?;
-        }
+        let look = |state: &FinalState<'_>, _: Option<&Finality>| pb::RecoverResponse {
+            is_archived: Some(state.is_archived()),
+            archivers: state.archivers().iter().map(|key| key.0).collect(),
+            roster: Some((&*state.roster()).into()),
+            floor: state.globals().floor.0,
+            ..Default::default()
+        };
+        let of_state = match request.read_keys {
+            Some(_) => self.gateway.inspect(look).await.map_err(super::turned_away)?,
+            None => pb::RecoverResponse::default(),
+        };
         let revocations = match request.read_revocations {
             Some(from) => self.page_of_revocations(from).await?,
             None => Vec::new(),
@@ -117,11 +124,10 @@ impl Service {
             certified_term: status.certified_term.0,
             blocks,
             keys,
-            is_archived,
-            archivers: archivers.iter().map(|key| key.0).collect(),
             revocations,
             only_key: self.lockout().only_key().map(|key| key.0),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
+            ..of_state
         })
     }
 
