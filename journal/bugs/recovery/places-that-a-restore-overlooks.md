@@ -15,6 +15,8 @@ An independent test of the operator's tools refuted the stated limit that they g
 | A voter that the profile predates | The voters came from the profile. | The source's roster counts too, once the source is verified. | `restore_overlooks_voters_that_its_profile_predates.py` |
 | A disk copied one level too deep, or in part | Any directory that was not empty counted as compared. | It needs that replica's log, with no part missing. | both `restore_takes_*_copy_for_the_disk.py` |
 
+The same test noticed that a lost or cut record of a settlement or a withdrawal makes that due again, which nothing said. Only the central bank's records show it, so both commands and both guides now say to compare them.
+
 ## Cost
 
 A restore of a cluster with observers needs them in `--lost`, and so does a disk with a damaged log. An archive that 0.4.0 wrote under several keys, or a wide retirement of the operator's clients, makes the commands ask for an archive that does not exist. `--without-archive 0:KEY` and `--give-up-after` answer that.

@@ -30,3 +30,7 @@ fn warn_if_given_up(is_given_up: bool) {
         );
     }
 }
+
+/// What a restore or a recovery cannot take back.
+pub(crate) const COMPARE_PAYOUTS: &str = "Compare the ledger with the central bank's records: a settlement or a withdrawal \
+    that was paid out, and whose record is lost or cut, is due again. Record it again, and do not pay it twice.";

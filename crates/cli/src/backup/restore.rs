@@ -33,7 +33,7 @@ use rayon::prelude::*;
 use serde_json::json;
 
 use super::{
-    name_missing, old_disks,
+    COMPARE_PAYOUTS, name_missing, old_disks,
     survey::{Places, Survey},
     warn_if_given_up,
 };
@@ -205,7 +205,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          Make sure that the old cluster is stopped. Then, once every new replica has started, run \
          `kestrel bootstrap --dir {dir}`. The cluster then serves only the operator. Do again all \
          that the operator did after the backup: above all each key revocation, suspension, freeze \
-         and retirement. {ASK_MEMBERS} Then let the members in, with `kestrel open --dir {dir}`."
+         and retirement. {ASK_MEMBERS} {COMPARE_PAYOUTS} Then let the members in, with `kestrel open --dir {dir}`."
     );
     text += &survey.describe();
     text += CONFIRM_DATE;

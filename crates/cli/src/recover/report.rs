@@ -4,7 +4,7 @@ use kestrel_types::{Height, quorum};
 use serde_json::{Value, json};
 
 use super::{Args, kept_for_sure, plan::Disk, uncertified::Uncertified};
-use crate::{member::time, revocations::ASK_MEMBERS};
+use crate::{backup::COMPARE_PAYOUTS, member::time, revocations::ASK_MEMBERS};
 
 pub(super) const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
     to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
@@ -85,7 +85,7 @@ pub(super) fn aftermath(height: Height, is_fork: bool, args: &Args) -> String {
     let kept = if is_fork { FORK.into() } else { format!("height {height}") };
     format!(
         "The cluster serves again, but only the operator. It has kept all up to {kept}. \
-         First do again whatever you did after that: revoke, freeze, suspend and retire. {ASK_MEMBERS} Then let \
+         First do again whatever you did after that: revoke, freeze, suspend and retire. {ASK_MEMBERS} {COMPARE_PAYOUTS} Then let \
          the members in, with `kestrel open {options}`. Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
          member must first look up each of them, also those that were refused or retired. It then \
