@@ -98,10 +98,14 @@ pub enum ArchiveWork {
     SyncThen(Height, SnapshotWork),
     /// A snapshot at this height is durable with the proof of its seal, so no replica needs a block below it.
     SnapshotSaved(Height),
+    /// A snapshot did not fit on the disk.
+    SnapshotGivenUp,
     /// The oldest snapshot that is on loan. Its borrower will need the blocks above it next.
     SnapshotLent(Option<Height>),
     /// The ledger's final state no longer holds every payment id.
     IdsForgotten,
+    /// Pass this search on to the resolver, behind the blocks that were final when its batch came.
+    Search(Box<crate::IdSearch>),
 }
 
 /// A job for the [`SnapshotWorker`].

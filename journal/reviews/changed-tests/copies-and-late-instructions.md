@@ -22,4 +22,6 @@ A second reader compared each case with its old form, and ran none. Every sum th
   But none of the three shows that JSON with a true clock is paid without the option once that minute is over.
 - **The cases that send through `files_kit.py` no longer send as a user does.** If the guard against copies refused an honest repeat under the same name, they would not notice. Only the three cases that set `vouches = False` would.
 
+The last repeats of `clearing_day_outlasts_three_lost_sites.py` have `--again` too. On busy cores all four killed runs of its first payroll could end before claiming its name, and that payroll was then rightly taken for a copy of the second. The sums that it demands are unchanged, and a name that is known ignores the option.
+
 Later, `second_customer_is_refused_after_the_previous_release.py` also came to need `--again`, since it sends a refused message's rows under a new name. Nobody else has read that change.

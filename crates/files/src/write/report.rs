@@ -62,7 +62,7 @@ pub(super) fn transaction(
     if let Some((code, explanation)) = status.reason() {
         xml.within(&["StsRsnInf"], |xml| {
             xml.text(&["Rsn", "Cd"], &code)?;
-            xml.text(&["AddtlInf"], &shortened(&explanation, EXPLANATION_CHARS_MAX))
+            lines_of(&explanation).iter().try_for_each(|line| xml.text(&["AddtlInf"], line))
         })?;
     }
     xml.text(&["AcctSvcrRef"], &unhyphenated(id))?;
@@ -77,6 +77,19 @@ fn iso_status(status: &Status) -> &'static str {
         Status::Offered(_) | Status::Withheld(..) | Status::Unknown(_) => "PDNG",
         Status::Refused(..) | Status::Rejected(..) => "RJCT",
     }
+}
+
+/// An explanation in as many lines as it needs, which end between its words where they can.
+fn lines_of(explanation: &str) -> Vec<String> {
+    let mut lines = Vec::<String>::new();
+    for word in printable(explanation).split_whitespace() {
+        let length = word.chars().count();
+        match lines.last_mut().filter(|it| it.chars().count() + length < EXPLANATION_CHARS_MAX) {
+            Some(line) => line.extend([" ", word]),
+            None => lines.push(shortened(word, EXPLANATION_CHARS_MAX)),
+        }
+    }
+    lines
 }
 
 fn shortened(text: &str, chars_max: usize) -> String {
