@@ -12,7 +12,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [A hash, or a return with no claims, repeated what a connector had sent](clients/bare-hash.md) | partly fixed |
-| [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -32,29 +31,23 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A refused payment settles after a recovery, although its `since` is older](recovery/old-since-passes-a-recovery.md) | open |
 | [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
-| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
+| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | partly fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
 | [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
 | [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | partly fixed |
-| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
+| [CI checks no advisories](security/advisories-need-the-internet.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
-| [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
-| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
-| [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
-| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | partly fixed |
-| [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
 
 ## Backup
 
@@ -157,7 +150,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
 | [Members' moves prolonged an overload](clients/overloads-that-drain-too-slowly.md) | fixed |
-| [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
+| [A client's own token passed on a fork below the floor](clients/own-token-passes-below-the-floor.md) | fixed |
 | [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
 | [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
@@ -545,6 +538,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | fixed |
 | [A key's own revocation is never listed if its answer is lost](recovery/own-revocation-without-an-answer-is-never-listed.md) | fixed |
 | [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | fixed |
+| [`recover` and `restore` overlooked places that the ledger knew of](recovery/places-that-a-restore-overlooks.md) | fixed |
 | [The printed `open` leaves a removed observer in the roster](recovery/printed-open-leaves-a-removed-observer-in-the-roster.md) | fixed |
 | [A rebuilt voter closes an open cluster](recovery/rebuilt-later-voter-closes-an-open-cluster.md) | fixed |
 | [`recover` failed if it ran just after the disks were lost](recovery/recover-asks-too-soon.md) | fixed |
@@ -575,7 +569,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A revocation whose answer was lost was never listed](recovery/revocation-without-an-answer.md) | fixed |
 | [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
 | [A revoked approver counted for a restore](recovery/revoked-approver-restores.md) | fixed |
-| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
+| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | partly fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A sound replica restarts after one peer's restore and the other's reboot](recovery/sound-replica-restarts-beside-a-restored-one.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
@@ -623,7 +617,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost its name](retention/archive-loses-its-name.md) | fixed |
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
-| [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
+| [An archiver forgot the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | fixed |
 | [The archiver never read its new signing key](retention/archiver-keeps-its-old-key.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
@@ -635,6 +629,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [One decayed bit in one copy of the archive spoils an old receipt](retention/decayed-signature-spoils-an-old-receipt.md) | fixed |
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
+| [`archive fill` stopped at a damaged pack](retention/fill-stops-at-a-damaged-pack.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | fixed |
@@ -669,7 +664,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
-| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
+| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | fixed |
 | [A statement's search for an offer's details had no bound](retention/search-for-an-offers-details-has-no-bound.md) | fixed |
 | [The second return of a batch was too old](retention/second-return-of-a-batch.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
@@ -730,6 +725,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
+| [CI checks no advisories](security/advisories-need-the-internet.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
@@ -746,14 +742,14 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
-| [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
-| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
+| [A recovery could take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | fixed |
+| [Replicas that lacked `approvers.toml` could be recovered without an order](security/recovery-without-approvers.md) | fixed |
 | [One refused call stopped every replica](security/refused-call-stops-every-replica.md) | fixed |
 | [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
 | [A revoked key's search found later payments](security/revoked-key-finds-later-payments.md) | fixed |
 | [A revoked key read at a machine that had been suspended](security/revoked-key-outlives-a-suspension.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
-| [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
+| [A stolen observer could keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | fixed |
 | [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
 | [Unread refusals held five times a member's memory budget](security/unread-refusals-pass-the-budget.md) | fixed |
 
@@ -839,7 +835,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Background writes held up the log on every replica at once](storage/background-writes-stall-the-log.md) | fixed |
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
-| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
+| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | fixed |
 | [A lost timeline's file entered a closed volume](storage/lost-timeline-in-a-closed-volume.md) | fixed |
 | [A merge filled the reserve, and stopped every replica](storage/merge-fills-the-reserve.md) | fixed |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | fixed |
@@ -919,4 +915,4 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
 | [A rollback just at the end of rules 2 leaves a history that no later release can execute](upgrades/rollback-at-the-end-of-rules-2.md) | fixed |
 | [New rules started under new voters that lacked them](upgrades/rules-start-under-new-voters.md) | fixed |
-| [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
+| [A cluster with a wrong result was called healthy](upgrades/wrong-result-without-an-archiver.md) | fixed |

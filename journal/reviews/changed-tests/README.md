@@ -70,6 +70,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for the one floor](one-floor.md).
 - [Tests that changed with the command line's JSON](one-json-form.md). Tests that read `--json` follow its new names and its numbers in strings. The migration test translates the answers that release 0.1.0 recorded.
 - [Schemathesis and the open schemas of answers](open-answers.md).
+- [Tests that changed with the refusals of `open` and `recover`](openings-and-approvers.md). Tests that opened a cluster beside a revoked key, or relied on a missing `approvers.toml`, now take the documented step.
 - [Tests that now send an order](orders-for-what-cannot-be-undone.md).
 - [Changed tests: other tests](other-early-tests.md).
 - [Tests that changed when messages began to carry their parties](parties-in-files.md).
