@@ -40,7 +40,6 @@ class Instruction:
     def by_hub(self, hubs: dict[int, Hub] = old) -> bool:
         code = hubs[self.member].post(self.body, "settle=true" * (self.kind == "message"))[0]
         assert code in (200, 409)
-        self.effects()
         return code == 200
 
     def by_command(self) -> bool:

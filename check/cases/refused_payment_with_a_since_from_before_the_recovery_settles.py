@@ -9,6 +9,7 @@ With --control the commands name their timeline.
 import uuid
 
 from after_recovery_kit import lose_two
+from desk import PATIENT
 from files_kit import CONTROL, Office, now, verdict
 
 office = Office(replicas=3).open()
@@ -16,7 +17,7 @@ office.api(2, f"/v1/accounts/101?token={office.next_height()}")
 office.stop(2)
 office.next_height()
 office.api(0, "/v1/accounts/101")
-payment = "transfer --from 101 --to 201 --amount 100000001" + " --timeline 0" * CONTROL
+payment = f"transfer --from 101 --to 201 --amount 100000001 {PATIENT}" + " --timeline 0" * CONTROL
 lines = [f"{payment} --id {uuid.uuid4()} --since {since}" for since in (now(), office.token)]
 for line in lines:
     office.run(line, 1, exits=3)

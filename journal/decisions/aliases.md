@@ -97,7 +97,7 @@ An earlier page argued that no fix is possible without details: the ledger has t
 - Two references that differ are two payments, as for the copies of files. Behind settlement accounts, equal amounts are otherwise far too common.
 - A later `since`, a UUID or the text itself gets the payment through. An earlier release that comes second has none of these, and must send its details or be upgraded.
 
-One wrong guess was that a `since` which is a time becomes the height of that time. It becomes the floor, so the time is now compared with the block's. Another was that a gateway's history has each claim that it has acknowledged. It may not, so a search that turns on a claim passes through the history's queue. At first every search did, which bypassed the prober and failed nine of its tests.
+One wrong guess was that a `since` which is a time becomes the height of that time. It becomes the floor, so the time is now compared with the block's. Another was that a gateway's history has each claim and payment that it has acknowledged. It may not, so a search passes through the history's queue, unless the member has no earlier release's payments. At first it did so before its own ids were sought, which bypassed the prober and failed nine of its tests.
 
 [What is left](../bugs/clients/bare-hash.md#what-is-left) has its own page.
 

@@ -161,11 +161,17 @@ async fn a_connector_that_has_only_claimed_can_still_pay_after_the_library_has_t
     assert_eq!(bank.pay_named(START, "INV-1", pay(1)).await, Err(Error::Conflict));
     assert!(matches!(by_connector(&bank, Subject::Payment, "INV-1").await, Status::Settled(_)));
 
-    // Once each way has claimed the other's id, neither pays.
+    // Of two ways that claim each other's ids, the first pays.
     let [bare, hashed] = Subject::Payment.ids("INV-2")[..] else { panic!() };
     _ = bank.pay(bare, Subject::Payment.claim(hashed)).await.unwrap();
-    _ = bank.pay(hashed, Subject::Payment.claim(bare)).await.unwrap();
-    let status = by_connector(&bank, Subject::Payment, "INV-2").await;
+    assert_eq!(bank.pay(hashed, Subject::Payment.claim(bare)).await, Err(Error::Conflict));
+    assert!(matches!(by_connector(&bank, Subject::Payment, "INV-2").await, Status::Settled(_)));
+
+    // If a third way has claimed its id, it does not.
+    let [bare, hashed] = Subject::Payment.ids("INV-3")[..] else { panic!() };
+    _ = bank.pay(bare, Subject::Payment.claim(hashed)).await.unwrap();
+    _ = bank.pay(hashed, Subject::Payment.claim(uuid())).await.unwrap();
+    let status = by_connector(&bank, Subject::Payment, "INV-3").await;
     assert_eq!(status, Status::Withheld(Doubt::OtherWay, None));
 }
 

@@ -18,7 +18,7 @@ use kestrel_store::{
 };
 use kestrel_types::{
     Batch, Evidence, Height, MemberId, PaymentId, Subject, Suspicion, TimelineId, Timestamp,
-    Unclaimed, Way, codec,
+    Unclaimed, codec,
 };
 
 use super::{
@@ -49,8 +49,8 @@ pub struct IdSearch {
     has_gap: bool,
 }
 
-/// A sender may just have been told of a claim that the history has yet to append. A search whose verdict turns on that
-/// passes through the history's queue once.
+/// This gateway may just have acknowledged a rival or a claim that the history has yet to append. So the search passes
+/// through the history's queue once.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Barrier {
     Unneeded,
@@ -67,11 +67,12 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, mut submission: Submission) -
     }
     let since = submission.since.unwrap_or_default();
     let plain = submission.plain_ids.take();
-    let not_before = not_before(&submission);
-    submission.suspicion.take_if(|it| {
-        *it == Suspicion::BareHash
-            && plain.as_ref().is_some_and(|it| history.has_no_old_files(it.0, not_before))
-    });
+    let (member, not_before) = (submission.member(), not_before(&submission));
+    match submission.suspicion {
+        Some(Suspicion::OldFiles) => history.expect_old_files(member),
+        Some(_) if history.has_no_old_files(member, not_before) => submission.suspicion = None,
+        _ => {}
+    }
     let screening =
         plain.map(|(member, ids)| history.screen_ids(member, ids.iter().copied(), since));
     // This is how nearly every search ends, and it needs no decoding. The floor is read last, as in `is_past_retention`.
@@ -203,14 +204,14 @@ impl IdSearch {
                 _ if self.expired.contains(&at) => Timestamp(0),
                 (_, original) => original.map_or(Timestamp(u64::MAX), |it| it.date),
             };
-            let not_before = NotBefore { original, ..not_before };
-            let rival = finder.find_rival((history, readings), &it, not_before, cost_max);
-            let turns_on_claims = matches!(rival, Ok(Rival::Found | Rival::TooMany))
-                || it.way != Way::Plain && it.operation.details().is_none();
-            if turns_on_claims && self.barrier == Barrier::Unneeded {
+            if self.barrier == Barrier::Unneeded
+                && self.submission.suspicion.is_some()
+                && (it.id.is_from_name() || !it.aliases().is_empty())
+            {
                 return self.barrier = Barrier::Due;
             }
-            match rival {
+            let not_before = NotBefore { original, ..not_before };
+            match finder.find_rival((history, readings), &it, not_before, cost_max) {
                 Ok(Rival::None) => {}
                 Ok(Rival::Found) => {
                     self.found.push(at);

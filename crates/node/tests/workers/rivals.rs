@@ -94,7 +94,7 @@ fn the_history_is_read_once_and_holds_up_neither_a_uuid_nor_another_member() {
 
     let before = disk.bytes_read();
     let ordered = search(&history, resolver, &[by_hash("new"), others]);
-    assert_eq!(ordered, [(1, false, 0), (0, false, 1)]);
+    assert_eq!(ordered, [(1, false, 0), (0, false, 2)]);
     assert_eq!(disk.bytes_read(), before);
     assert_eq!(search(&history, resolver, &[by_hash("64-255")]), [(0, true, 2)]);
 }

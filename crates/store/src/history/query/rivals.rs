@@ -12,7 +12,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use kestrel_types::{
     AccountId, Amount, Executed, Height, MemberId, Outcome, PaymentId, Place, RulesVersion,
     Subject, TimelineId, Timestamp, Transfer, Unclaimed, Way,
@@ -73,6 +73,8 @@ pub(in crate::history) struct OldFiles {
     last: HashMap<MemberId, Height>,
     /// For some members, the height from which on no block has left a mark.
     quiet_from: HashMap<MemberId, Height>,
+    /// The members that have given this gateway such a request, which may not be in the history yet.
+    expected: HashSet<MemberId>,
 }
 
 impl OldFiles {
@@ -89,7 +91,8 @@ impl OldFiles {
     }
 
     fn quiet_from(&self, member: MemberId) -> Option<Height> {
-        self.quiet_from.get(&member).copied().into_iter().chain(self.none_from(member)).min()
+        let known = self.quiet_from.get(&member).copied().into_iter().chain(self.none_from(member));
+        known.min().filter(|_| !self.expected.contains(&member))
     }
 }
 
@@ -275,6 +278,13 @@ impl<D: Disk> HistoryReader<D> {
     pub fn has_no_old_files(&self, member: MemberId, not_before: NotBefore) -> bool {
         let quiet_from = self.shared.old_files.read().quiet_from(member);
         quiet_from.is_some_and(|from| from <= self.first_to_read(self.height_before(not_before)))
+    }
+
+    /// Takes note that an earlier release's connector or `file send` is using this gateway.
+    pub fn expect_old_files(&self, member: MemberId) {
+        if !self.shared.old_files.read().expected.contains(&member) {
+            self.shared.old_files.write().expected.insert(member);
+        }
     }
 
     /// A height from `from` on, below which the member has no request of release 0.4.0's connector or `file send`.
