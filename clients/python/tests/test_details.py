@@ -17,6 +17,7 @@ from kestrel import (
     Invalid,
     InvalidProof,
     Linked,
+    Offer,
     Payment,
     Receipt,
     Reject,
@@ -104,6 +105,19 @@ def test_details_are_never_sent_to_a_replica_that_would_ignore_them() -> None:
     message = outbox.next_message(1, Replica(1, credit=100, takes_details=False))
     assert message and [it.id for it in message.batches] == [plain.id]
     assert isinstance(moved.ends[0], Unknown) and isinstance(new.ends[0], Invalid)
+
+
+def test_a_deadline_is_never_sent_to_a_replica_that_would_ignore_it() -> None:
+    outbox, old = Outbox(), Replica(0, credit=100)
+    timed = outbox.add(1, [model.wire_request(1, Offer(Transfer(101, 201, 1), 1000, 7))])
+    plain = outbox.add(2, [model.wire_request(1, Offer(Transfer(101, 201, 1), 1000))])
+    assert outbox.next_message(0, old) is None
+    old.takes_deadlines = False
+    message = outbox.next_message(0, old)
+    assert message and [it.id for it in message.batches] == [plain.id]
+    assert old.probation_until > 0 and "rules 5" in timed.obstacle
+    message = outbox.next_message(1, Replica(1, credit=100, takes_deadlines=True))
+    assert message and [it.id for it in message.batches] == [timed.id]
 
 
 def test_the_command_line_sends_any_bytes_and_shows_them_as_text(tmp_path: Path) -> None:

@@ -35,6 +35,9 @@ NO_OFFER = (
 )
 SECOND_LEDGER = "the replica serves a timeline from before the last recovery"
 NO_DETAILS = "notices and details need rules 4, and this replica runs a release without them"
+NO_DEADLINES = "an offer's deadline needs rules 5, and replica {} runs a release without them"
+# The pause before such an offer is tried at another replica.
+NO_DEADLINES_PAUSE_S = 0.1
 DENIALS = (operation_pb2.VERDICT_FORGED, operation_pb2.VERDICT_NOT_PERMITTED)
 
 End = Answer | errors.KestrelError
@@ -66,6 +69,7 @@ class Batch:
     size_bytes: int = 0
     details_bytes: int = 0
     has_notice: bool = False
+    has_deadline: bool = False
     # The replica that is expected to answer it.
     held_by: Replica | None = None
     # When it may be sent again. None until it has been sent.
@@ -113,6 +117,7 @@ class Outbox:
         details = [len(request.details) for request in requests if request.HasField("details")]
         batch.details_bytes = sum(details)
         batch.has_notice = any(request.HasField("notify") for request in requests)
+        batch.has_deadline = any(request.offer.HasField("deadline_us") for request in requests)
         batch.transfers += sum(length // TRANSFER_BYTES for length in details)
         batch.size_bytes = (
             BATCH_OVERHEAD_BYTES
@@ -175,6 +180,8 @@ class Outbox:
             is_new = batch.retry_at is None
             if (unanswered if is_new else held) >= gateway.credit or batch.size_bytes > room:
                 break
+            if batch.has_deadline and gateway.takes_deadlines is None:
+                break
             if batch.details_bytes or batch.has_notice:
                 if gateway.takes_details is None or batch.details_bytes > details_room:
                     break
@@ -187,6 +194,12 @@ class Outbox:
                 unanswered += batch.transfers
                 batch.sent_in = timeline if batch.timeline is None else batch.timeline
                 batch.obstacle = f"replica {gateway.id} has not answered"
+            # Release 0.4.0 would make the offer and drop its deadline.
+            if batch.has_deadline and not gateway.takes_deadlines:
+                batch.retry_at = now + NO_DEADLINES_PAUSE_S
+                batch.obstacle = NO_DEADLINES.format(gateway.id)
+                gateway.begin_probation(now)
+                continue
             try:
                 signature = self._signature(batch)
             except Exception as error:

@@ -96,6 +96,8 @@ class Replica:
     send_interval_s: float = 0.0
     # Whether it can read a payment's details. None until its pong on this connection has said.
     takes_details: bool | None = None
+    # Likewise for an offer's deadline.
+    takes_deadlines: bool | None = None
     # Others are preferred until then. Infinite from when it fails in use until it serves again.
     probation_until: float = -math.inf
     probation_since: float = -math.inf
@@ -122,6 +124,11 @@ class Replica:
     def is_usable(self) -> bool:
         return self.stream is Stream.OPEN and not self.trouble
 
+    def begin_probation(self, now: float) -> None:
+        """Others are preferred for a while."""
+        self.probation_since = now
+        self.probation_until = max(now + PROBATION_S, self.lapsed_at + self.earned_s)
+
     def owes(self) -> bool:
         return self.batches_owed > 0 or self.pinged_at is not None
 
@@ -137,7 +144,7 @@ class Replica:
     def close(self, now: float, trouble: str | None) -> None:
         self.stream, self.trouble, self.quiet_since = Stream.CLOSED, trouble, now
         self.batches_owed, self.pinged_at, self.second_look_at = 0, None, None
-        self.takes_details, self.is_slow = None, False
+        self.takes_details, self.takes_deadlines, self.is_slow = None, None, False
         if trouble:
             self.redial_pause_s = min(max(2 * self.redial_pause_s, REDIAL_MIN_S), REDIAL_MAX_S)
 
@@ -245,14 +252,14 @@ class Route:
         is_back = not replica.trouble and replica.probation_until == math.inf
         is_passed_over = any(reply.retry.elsewhere for reply in response.replies)
         if is_back or is_passed_over:
-            replica.probation_since = now
-            replica.probation_until = max(now + PROBATION_S, replica.lapsed_at + replica.earned_s)
+            replica.begin_probation(now)
         # Or the client would go round the nearest few, and never reach the rest.
         for other in self.replicas if is_passed_over else []:
             if now < other.probation_until < math.inf:
                 other.probation_until = max(other.probation_until, now + PROBATION_S)
         if response.HasField("pong"):
             replica.takes_details = response.takes_details
+            replica.takes_deadlines = response.takes_deadlines
         if response.HasField("pong") and replica.is_probing:
             replica.pinged_at, replica.is_probing = None, False
         if response.HasField("pong") and replica.pinged_at is not None:

@@ -183,6 +183,7 @@ impl Route {
         replica.credit = (response.credit as usize).max(1);
         if response.pong.is_some() {
             replica.takes_details = Some(response.takes_details);
+            replica.takes_deadlines = Some(response.takes_deadlines);
             replica.ponged(now);
         }
         if !response.replies.is_empty() {

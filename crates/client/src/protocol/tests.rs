@@ -66,6 +66,17 @@ fn a_gateway_that_would_drop_details_gets_only_the_other_requests() {
     assert_eq!(done, [Completion { tag: 1, result: Err(Error::Invalid(OLD_GATEWAY.into())) }]);
 }
 
+/// The gateway of [`send`] reads no deadlines, as one of release 0.4.0.
+#[test]
+fn an_offer_with_a_deadline_waits_for_a_gateway_that_would_not_drop_it() {
+    let offer = Operation::Offer { transfer: longest_transfer(), lifetime_ms: 1000 };
+    for (deadline, messages_sent) in [(None, 1), (Some(kestrel_types::Timestamp(7)), 0)] {
+        let whole = offer.clone().until(deadline).with_details(Details::new(vec![1]).unwrap());
+        let (messages, done) = send(vec![whole.with_id(PaymentId([1; 16]))], true);
+        assert_eq!((messages.len(), done), (messages_sent, Vec::new()));
+    }
+}
+
 #[test]
 fn no_mix_of_the_longest_requests_makes_a_batch_or_a_message_too_long() {
     let link = Operation::Linked(vec![longest_transfer(); LINKED_TRANSFERS_MAX].into());

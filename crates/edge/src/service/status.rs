@@ -44,6 +44,7 @@ impl Service {
             cluster: self.gateway.cluster().0.0.into(),
             final_height: status.final_header.height.0,
             takes_details: Some(true),
+            takes_deadlines: Some(true),
             logged_term: Some(logged.term.0),
             logged_height: Some(logged.height.0),
         }

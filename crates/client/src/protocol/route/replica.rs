@@ -127,6 +127,8 @@ pub(crate) struct Replica {
     pub(crate) credit: usize,
     /// Whether it can read details, once a pong on this connection has told.
     pub(crate) takes_details: Option<bool>,
+    /// Likewise for offers' deadlines.
+    pub(crate) takes_deadlines: Option<bool>,
     /// The longest silence that it last announced.
     pub(super) keep_alive: Duration,
     keep_alive_at_failure: Duration,
@@ -169,6 +171,7 @@ impl Replica {
             keeps_backlog: false,
             credit: 1,
             takes_details: None,
+            takes_deadlines: None,
             keep_alive: KEEP_ALIVE,
             keep_alive_at_failure: KEEP_ALIVE,
             second_look_at: None,
@@ -288,7 +291,8 @@ impl Replica {
 
     /// The stream is open and authenticated. It is usable once it answers the ping that follows.
     pub(crate) fn opened(&mut self, now: Instant) {
-        (self.connection, self.takes_details) = (Connection::Open, None);
+        (self.connection, self.takes_details, self.takes_deadlines) =
+            (Connection::Open, None, None);
         self.trouble.get_or_insert(Trouble::Connecting);
         self.ping(now);
     }
