@@ -2,10 +2,10 @@
 """A cluster of rules 4 is being upgraded, and one of its three replicas still runs release 0.4.0. It requires no
 signatures. A bank's program, with this release's Python client, makes an offer with a deadline. Its payee accepts late.
 
-Promised (docs/guarantees.md): an offer "settles in no block that is dated at or after its deadline". docs/versions.md: until
-the activation "a new operation gets a retryable error".
-What happens: the upgraded gateways give that error, so the client goes on to the old one. That ignores the field, and makes
-the offer with no deadline. The client is told that it settled, and the late acceptance pays.
+Promised (docs/guarantees.md): an offer "settles in no block that is dated at or after its deadline".
+docs/versions.md: until the activation "a new operation gets a retryable error".
+What happened: the upgraded gateways gave that error, so the client went on to the old one. That ignored the field,
+and made the offer with no deadline. The client was told that it settled, and the late acceptance paid.
 With --control all three are upgraded.
 """
 
