@@ -360,17 +360,15 @@ pub(crate) fn conversations() -> Vec<Vec<u8>> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn open_streams_take_no_more_than_they_are_charged() {
-        let submit = [step(Step::Open, 0, &[]), step(Step::Message, 0, &[])].concat();
-        converse(&[submit.repeat(120), step(Step::Wait, 15, &[])].concat());
-    }
-
     /// Mutations of a seed that is turned away at the door would test only the door.
+    ///
+    /// It is one test, since the heap and the replica's directory are those of the whole executable.
     #[test]
-    fn the_seeds_are_answered() {
+    fn the_seeds_are_answered_and_open_streams_take_no_more_than_they_are_charged() {
         for (nth, seed) in conversations().iter().enumerate() {
             assert!(PAUSES_MS.iter().any(|it| run(seed, *it).data_bytes > 0), "seed {nth}");
         }
+        let submit = [step(Step::Open, 0, &[]), step(Step::Message, 0, &[])].concat();
+        converse(&[submit.repeat(120), step(Step::Wait, 15, &[])].concat());
     }
 }

@@ -17,4 +17,4 @@ Charging more would have brought 10,000 members with two streams each near the c
 
 ## Test
 
-`open_streams_take_no_more_than_they_are_charged`. The fuzz target no longer allows anything for each stream.
+`the_seeds_are_answered_and_open_streams_take_no_more_than_they_are_charged`. The fuzz target no longer allows anything for each stream.
