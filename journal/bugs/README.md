@@ -11,7 +11,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
+| [A hash, or a return with no claims, repeated what a connector had sent](clients/bare-hash.md) | partly fixed |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -19,40 +19,35 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | partly fixed |
 | [One replica's losses were noticed late](consensus/one-lossy-replica-is-noticed-late.md) | partly fixed |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
+| [A copy of an earlier release's file was paid under a new name](files/copy-of-an-old-file.md) | partly fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | partly fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | partly fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | partly fixed |
+| [A refused payment settles after a recovery, although its `since` is older](recovery/old-since-passes-a-recovery.md) | open |
 | [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
-| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
+| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | partly fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
 | [K18: The floor takes one archiver's word](retention/floor-takes-one-archivers-word.md) | partly fixed |
 | [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | partly fixed |
-| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
-| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [CI checks no advisories](security/advisories-need-the-internet.md) | partly fixed |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
-| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
-| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
-| [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
-| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
-| [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [An idle stream stalled a channel with small windows](server/idle-stream-stalls-small-windows.md) | partly fixed |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Stalls under load and at scale that have no test](server/stalls-that-are-not-traced.md) | open |
-| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
-| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
-| [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | partly fixed |
 
 ## Backup
 
@@ -128,6 +123,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
+| [A hash, or a return with no claims, repeated what a connector had sent](clients/bare-hash.md) | partly fixed |
 | [K23: A converted logbook missed its copy after a restore](clients/converted-logbook-after-a-restore.md) | fixed |
 | [K12: Two copies of a logbook were both told of one command](clients/copies-of-a-logbook-share-a-command.md) | fixed |
 | [A gateway that is cut off reports its peers as down](clients/cut-off-gateway-reports-its-peers.md) | fixed |
@@ -154,7 +150,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
 | [Members' moves prolonged an overload](clients/overloads-that-drain-too-slowly.md) | fixed |
-| [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
+| [A client's own token passed on a fork below the floor](clients/own-token-passes-below-the-floor.md) | fixed |
 | [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
 | [A payment fails if its token is away for over 45 s](clients/payment-is-dated-before-its-token-signs.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
@@ -366,6 +362,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A claim of rows that is past retention refuses a new file](files/claim-of-rows-past-retention.md) | fixed |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
 | [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | fixed |
+| [A copy of an earlier release's file was paid under a new name](files/copy-of-an-old-file.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | fixed |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
@@ -447,7 +444,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Three sound files were refused](files/sound-files-refused.md) | fixed |
-| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | partly fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
@@ -462,6 +459,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
+| [A large file was never paid over a thin line](files/thin-line.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
 | [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | fixed |
@@ -498,6 +496,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A follower that began to catch up with a backlog pulled the same blocks again and again](recovery/a-catch-up-pulls-the-same-blocks-again.md) | fixed |
+| [A refused acceptance settled after a restore, if its offer was below the floor](recovery/acceptance-below-the-floor.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
 | [An accused voter that had missed an epoch never came back](recovery/accused-voter-misses-an-epoch.md) | fixed |
 | [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
@@ -533,11 +532,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
+| [A refused payment settles after a recovery, although its `since` is older](recovery/old-since-passes-a-recovery.md) | open |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
 | [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | fixed |
 | [A key's own revocation is never listed if its answer is lost](recovery/own-revocation-without-an-answer-is-never-listed.md) | fixed |
 | [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | fixed |
+| [`recover` and `restore` overlooked places that the ledger knew of](recovery/places-that-a-restore-overlooks.md) | fixed |
 | [The printed `open` leaves a removed observer in the roster](recovery/printed-open-leaves-a-removed-observer-in-the-roster.md) | fixed |
 | [A rebuilt voter closes an open cluster](recovery/rebuilt-later-voter-closes-an-open-cluster.md) | fixed |
 | [`recover` failed if it ran just after the disks were lost](recovery/recover-asks-too-soon.md) | fixed |
@@ -568,7 +569,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A revocation whose answer was lost was never listed](recovery/revocation-without-an-answer.md) | fixed |
 | [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
 | [A revoked approver counted for a restore](recovery/revoked-approver-restores.md) | fixed |
-| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
+| [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | partly fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A sound replica restarts after one peer's restore and the other's reboot](recovery/sound-replica-restarts-beside-a-restored-one.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
@@ -616,7 +617,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost its name](retention/archive-loses-its-name.md) | fixed |
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
-| [An archiver forgets the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | open |
+| [An archiver forgot the other's report at a snapshot](retention/archiver-forgets-the-others-report.md) | fixed |
 | [The archiver never read its new signing key](retention/archiver-keeps-its-old-key.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
@@ -628,6 +629,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [One decayed bit in one copy of the archive spoils an old receipt](retention/decayed-signature-spoils-an-old-receipt.md) | fixed |
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
+| [`archive fill` stopped at a damaged pack](retention/fill-stops-at-a-damaged-pack.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | fixed |
@@ -662,7 +664,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
-| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
+| [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | fixed |
 | [A statement's search for an offer's details had no bound](retention/search-for-an-offers-details-has-no-bound.md) | fixed |
 | [The second return of a batch was too old](retention/second-return-of-a-batch.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
@@ -689,8 +691,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A change to prefunded forgot the debt of a credit that was paid out](rules/change-to-prefunded-forgets-a-debt.md) | fixed |
 | [A close overtook the record of a payout](rules/close-overtakes-a-record.md) | fixed |
 | [One member's expiries kept another's money reserved](rules/expiries-wait-behind-another-member.md) | fixed |
+| [A forgotten number of the files' client is used again](rules/forgotten-file-number-is-used-again.md) | fixed |
+| [A logbook cannot suspend a member while the date is in doubt](rules/logbooks-setting-waits-for-the-date.md) | fixed |
 | [K4: A credit was settled and withdrawn too, in a currency with no model](rules/no-model-pays-twice.md) | fixed |
 | [The operator's feed asked it to pay out its own settlement](rules/operator-is-asked-to-pay-its-own-settlement.md) | fixed |
+| [A credit that rules 4 left in a second account is spent](rules/paid-out-credit-in-a-second-account.md) | fixed |
 | [A prefunded close freed no cap beside an unlimited overdraft](rules/prefunded-close-needs-room.md) | fixed |
 | [The remedy for a currency with no model invited a second payout](rules/remedy-invites-a-second-payout.md) | fixed |
 | [A credit that backed a reservation was paid out](rules/reserved-credit-is-paid-out.md) | fixed |
@@ -720,7 +725,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
-| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [CI checks no advisories](security/advisories-need-the-internet.md) | partly fixed |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
 | [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
@@ -731,19 +737,19 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [The next observer got the key that an order had removed](security/next-observer-gets-a-removed-key.md) | fixed |
-| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
+| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | fixed |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
-| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
+| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
-| [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
-| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
+| [A recovery could take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | fixed |
+| [Replicas that lacked `approvers.toml` could be recovered without an order](security/recovery-without-approvers.md) | fixed |
 | [One refused call stopped every replica](security/refused-call-stops-every-replica.md) | fixed |
 | [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
 | [A revoked key's search found later payments](security/revoked-key-finds-later-payments.md) | fixed |
 | [A revoked key read at a machine that had been suspended](security/revoked-key-outlives-a-suspension.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
-| [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
+| [A stolen observer could keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | fixed |
 | [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
 | [Unread refusals held five times a member's memory budget](security/unread-refusals-pass-the-budget.md) | fixed |
 
@@ -829,7 +835,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Background writes held up the log on every replica at once](storage/background-writes-stall-the-log.md) | fixed |
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
-| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
+| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | fixed |
 | [A lost timeline's file entered a closed volume](storage/lost-timeline-in-a-closed-volume.md) | fixed |
 | [A merge filled the reserve, and stopped every replica](storage/merge-fills-the-reserve.md) | fixed |
 | [A replica that has lost files refuses its own history as another directory's](storage/own-history-files-are-called-foreign.md) | fixed |
@@ -895,7 +901,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
 | [A cursor from a lost block passed after a backup of 0.1.0 was restored](upgrades/cursor-passes-an-old-backup.md) | fixed |
 | [An emptied replica of a restored migration called new ids too old](upgrades/emptied-replica-calls-new-ids-too-old.md) | fixed |
-| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | partly fixed |
 | [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
 | [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | fixed |
@@ -909,4 +915,4 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
 | [A rollback just at the end of rules 2 leaves a history that no later release can execute](upgrades/rollback-at-the-end-of-rules-2.md) | fixed |
 | [New rules started under new voters that lacked them](upgrades/rules-start-under-new-voters.md) | fixed |
-| [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
+| [A cluster with a wrong result was called healthy](upgrades/wrong-result-without-an-archiver.md) | fixed |

@@ -42,6 +42,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [A full disk is freed only as far as a majority has come](full-disk-needs-a-majority.md).
 - [Changed tests: harnesses](harnesses.md).
+- [Three expected failures that now hold](hashes-and-fast-clocks.md). Two cases leave out a race that the gateway's search cannot win, and one has another clock.
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
 - [Tests that changed when history came to be given up only by name](history-by-name.md). `floor raise` and `restore` must now name what they give up, and an archiver's key is bounded.
@@ -69,6 +70,8 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed for the one floor](one-floor.md).
 - [Tests that changed with the command line's JSON](one-json-form.md). Tests that read `--json` follow its new names and its numbers in strings. The migration test translates the answers that release 0.1.0 recorded.
 - [Schemathesis and the open schemas of answers](open-answers.md).
+- [Tests that changed with the refusals of `open` and `recover`](openings-and-approvers.md). Tests that opened a cluster beside a revoked key, or relied on a missing `approvers.toml`, now take the documented step.
+- [Tests that now send an order](orders-for-what-cannot-be-undone.md).
 - [Changed tests: other tests](other-early-tests.md).
 - [Tests that changed when messages began to carry their parties](parties-in-files.md).
 - [The set-up of a case paused leaders too briefly to cause elections](pauses-that-cause-no-election.md).
@@ -119,6 +122,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The scenario of unconfigured links also runs seed 0](unconfigured-links-on-two-seeds.md).
 - [The oracle of elapsed time, before a ledger's first date](undated-blocks.md). A block without a date need count no time, and must have no open hold.
 - [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
+- [The changes of release 0.4.0's tests that had no review](unreviewed-changes-of-release-0-4.md). What an audit found weaker is restored, or has an expected failure. Three unit tests are sound. The storm's judge has one excuse that is too wide, which its traffic did not reach.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).
 - [Whole files on a thin line](whole-files-on-a-thin-line.md).

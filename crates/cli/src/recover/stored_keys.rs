@@ -5,7 +5,7 @@ use kestrel_api::pb;
 use kestrel_types::{Height, Identity, RecoveryOrder, ReplicaId};
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_INTERVAL, Replicas};
+use super::{POLL_INTERVAL, Replicas, plan::Disk};
 use crate::revocations::ExactKey;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,11 +24,15 @@ impl Replicas {
         keys: &[ExactKey],
         deadline: Instant,
     ) -> Result<Vec<(ExactKey, KeyStanding)>> {
+        self.standings(self.furthest_serving(deadline).await?, keys).await
+    }
+
+    pub(super) async fn furthest_serving(&self, deadline: Instant) -> Result<ReplicaId> {
         loop {
             let mut answers = self.ask_all().await;
             let serving = answers.iter().flatten().filter(|it| it.is_serving);
             if let Some(disk) = serving.max_by_key(|it| (it.timeline.first_term, it.final_height)) {
-                return self.standings(disk.replica, keys).await;
+                return Ok(disk.replica);
             }
             if answers.iter().all(Result::is_err) {
                 answers.swap_remove(0)?;
@@ -75,8 +79,14 @@ impl Replicas {
         Ok(stored)
     }
 
+    /// What the final state of the disk that is final furthest says of the archives and the roster.
+    pub(super) async fn furthest_state(&self, disks: &[Disk]) -> Result<pb::RecoverResponse> {
+        let furthest = disks.iter().max_by_key(|it| (it.final_term, it.final_height));
+        self.read_state(furthest.expect("there are voters").replica, &[]).await
+    }
+
     /// A replica's answer, with what its final state says of these keys and of an archive.
-    pub(super) async fn read_state(
+    async fn read_state(
         &self,
         replica: ReplicaId,
         ids: &[Identity],
