@@ -909,6 +909,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
 | [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | fixed |
 | [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
+| [A gateway of 0.4.0 made an offer without its deadline](upgrades/old-gateway-drops-a-deadline.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
 | [No program of 0.2.0 could close a day ahead of UTC](upgrades/previous-release-cannot-close-early.md) | fixed |
 | [A repeated migration forgot that the disk was current](upgrades/repeated-migration-forgets-a-current-disk.md) | fixed |
