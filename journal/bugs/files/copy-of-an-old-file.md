@@ -19,7 +19,7 @@ The old claim alone was not enough: its digest of the amounts includes the ids, 
 
 ## Cost
 
-Such a file's first run takes a few more reads. One whose rows are all among those that an earlier release has just paid needs `--again`.
+Such a file's first run takes a few more reads, and fetches all that 0.4.0 has sent for the member in those hours. With 300,000 payments that took 4.3 s, in one run on a busy machine. One whose rows are all among those that an earlier release has just paid needs `--again`.
 
 ## What is left
 
