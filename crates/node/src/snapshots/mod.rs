@@ -149,13 +149,18 @@ impl<D: Disk> SnapshotWorker<D> {
         if self.saving.is_none() {
             let (disk, parent) = (self.store.disk(), self.store.parent_for(finality.header.height));
             let anchor = Anchor::Certified(finality);
-            let mut saving = Saving::begin(disk, store::SAVING, checkpoint, anchor, parent)?;
-            if self.room != Room::Ample {
-                saving.bytes_left = self.space.spare_bytes();
-            }
-            self.saving = Some(saving);
+            self.saving = Some(Saving::begin(disk, store::SAVING, checkpoint, anchor, parent)?);
+            self.limit_saving();
         }
         Ok(())
+    }
+
+    /// Must follow each change of the room, since only a disk that is short [gives a snapshot up](Self::is_out_of_room).
+    fn limit_saving(&mut self) {
+        if let Some(saving) = &mut self.saving {
+            saving.bytes_left =
+                if self.room == Room::Ample { u64::MAX } else { self.space.spare_bytes() };
+        }
     }
 
     fn discard(&mut self, name: &str) -> io::Result<()> {
@@ -359,6 +364,7 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     if mem::replace(&mut self.room, room) != room {
                         tracing::warn!(?room, "the room on the disk has changed");
                         out(Work::Replica(Event::Room(room)));
+                        self.limit_saving();
                         if room == Room::Ample {
                             self.seals.postpone(now);
                         }
