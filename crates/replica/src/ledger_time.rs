@@ -24,6 +24,7 @@
 
 mod age;
 mod bounds;
+mod contact;
 mod gaps;
 mod hearsay;
 mod own_wall;
@@ -45,6 +46,7 @@ pub(crate) use self::suspicion::Hearing;
 use self::{
     age::Age,
     bounds::{Bounds, Now, TOLERANCE},
+    contact::Contact,
     gaps::Gaps,
     hearsay::{EXCESS_MAX, Hearsay},
     own_wall::OwnWall,
@@ -120,8 +122,7 @@ pub(crate) struct LedgerClock {
     hearsay: Hearsay,
     bounds: Bounds,
     suspicion: Suspicion,
-    /// When it last found no majority of the wall clocks in agreement, by the raw clock.
-    disagreed_at: Duration,
+    contact: Contact,
     /// On the true date, since the Unix epoch. It is right as long as a majority of wall clocks is.
     date_min: Option<LowerBound>,
     /// The highest bound that a peer has lately reported. Just after a pause, readings from before it still
@@ -152,7 +153,7 @@ impl LedgerClock {
             hearsay: Hearsay::default(),
             bounds: Bounds::default(),
             suspicion: Suspicion::default(),
-            disagreed_at: clock.raw,
+            contact: Contact::new(clock.raw),
             date_min: None,
             peers_date_min: None,
             is_first_hand: false,
@@ -241,6 +242,7 @@ impl LedgerClock {
     pub(crate) fn follow(&mut self, stamp: Stamp, clock: Clock) {
         if std::mem::replace(&mut self.stamp, stamp).block != stamp.block {
             self.stamp_age.restart(clock.raw);
+            self.contact = Contact::new(clock.raw);
             // A new ledger's first date ends its exemption, and must leave no doubt until the next heartbeat.
             if self.date_min.is_none() {
                 self.consult_walls(clock.raw);
@@ -455,7 +457,7 @@ impl LedgerClock {
             None if last.is_zero() => last,
             None => last + elapsed,
         };
-        let most = self.bounds.elapsed_max(date(age), self.disagreed_at, self.now(clock));
+        let most = self.bounds.elapsed_max(date(age), self.contact.since(), self.now(clock));
         let elapsed = age.min(most.heard).max(self.stamp_age.own_at(clock.raw).min(most.own));
         BlockTime { time: timestamp(date(elapsed)), elapsed_us: micros(elapsed) }
     }
@@ -482,10 +484,8 @@ impl LedgerClock {
     fn consult_walls(&mut self, now: Duration) {
         let agreed = self.walls.agreed(now);
         self.hearsay.review(agreed.map(|it| it.latest), now);
-        let Some(Interval { earliest, latest }) = agreed else {
-            self.disagreed_at = now;
-            return;
-        };
+        self.contact.note(agreed.is_some(), now);
+        let Some(Interval { earliest, latest }) = agreed else { return };
         self.peak.on_agreed(latest, now);
         if !self.gaps.is_open() {
             self.stamp_age.on_agreed(Interval { earliest, latest }, now);

@@ -518,6 +518,27 @@ fn a_leader_that_caught_up_while_the_date_was_ahead_counts_all_its_time() {
     assert_eq!(leader.block_time(clock).elapsed_us, counted, "H20: holds end late");
 }
 
+#[test]
+fn while_the_date_is_ahead_a_leader_leaves_out_only_the_time_in_which_it_was_out_of_touch() {
+    for (in_touch, apart, counted) in [(40, 3, 43..=48), (40, 30, 50..=55), (200, 3, 70..=75)] {
+        let mut cluster = Cluster::with_errors(&[0; 3]);
+        cluster.errors_ms.fill(-HOUR_MS);
+        cluster.run(2);
+        cluster.cut(0);
+        let header = Header { time: cluster.stamp.date, ..Header::default() };
+        let (clock, leader) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+        leader.follow_blocks((&header, header.id()), [].into_iter(), clock);
+        cluster.run(in_touch);
+        cluster.stop(1..3);
+        cluster.run(apart);
+        cluster.start(1..3);
+        cluster.run(2);
+        let times = cluster.clocks[0].as_ref().unwrap().block_time(cluster.clock(0));
+        let seconds = times.elapsed_us / 1_000_000;
+        assert!(counted.contains(&seconds), "{seconds} s of {in_touch} and {apart}");
+    }
+}
+
 /// A stolen replica supplies ten blocks that claim a minute each. They are judged again every second.
 #[test]
 fn judging_blocks_again_never_excuses_time_that_has_not_passed() {
