@@ -193,6 +193,7 @@ impl World {
         }
         if thread == WorkerThread::Replica {
             self.note_excuses(replica, clock);
+            self.note_contact(replica, clock);
         }
         let Machine { process, disk, failing_thread, .. } = &mut self.machines[replica.index()];
         let process = process.as_mut().expect("it is running");

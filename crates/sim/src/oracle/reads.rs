@@ -84,7 +84,9 @@ impl World {
         // A block that came from a peer may be proven there by later ones, which a swamped replica
         // need not have archived yet.
         let (newest, next) = (history.newest(), history.newest().next());
-        let peers = self.replicas().chain(self.observers.ids());
+        // Only an observer copies from observers.
+        let is_observer = self.observers.machine(replica).is_some();
+        let peers = self.replicas().chain(self.observers.ids().filter(|_| is_observer));
         let processes = peers.flat_map(|peer| &self.machine(peer).process);
         let mut proofs = processes.flat_map(|it| it.node.history.finality(newest));
         // Below the floor, peers show no proof, and nobody owes one. The archive has then yet to follow a snapshot.
