@@ -3,6 +3,9 @@
 //! A path that carries only heartbeats seldom shows a rare loss, so the evidence of the other paths must count for
 //! it. But one machine with a bad link must not put parity on the paths between all the others. So losses on the
 //! paths of one peer count for that peer alone, and those of two for all.
+//!
+//! Heartbeats take a while to show a second, and what TCP is given meanwhile holds up all that follows. So the first
+//! loss after a calm counts for all paths, for a short *trial*. The busy ones then carry enough datagrams to speak for themselves.
 
 use std::time::Duration;
 
@@ -17,6 +20,11 @@ const OUTAGE_MEMORY_PACKETS: u64 = 20 * MEMORY_PACKETS;
 const OUTAGE_PACKETS_MIN: u64 = 4;
 /// Parity that waits any longer gains little on the stream's repair.
 const OUTAGE_MS_MAX: u8 = 50;
+
+/// A trial lasts for a round trip and a few heartbeats. TCP would shrink its window if it were idle for longer.
+const TRIAL_TIME: Duration = Duration::from_millis(250);
+/// A calm lasts this long at least.
+const CALM_TIME_MIN: Duration = Duration::from_secs(5);
 
 /// The datagrams that are missing before one that has arrived.
 #[derive(Clone, Copy, Default)]
@@ -65,9 +73,32 @@ impl Losses {
     }
 }
 
-/// What the paths of all peers show of the outages between this replica and any other: the second longest.
-pub(crate) fn common_outage_ms(by_peer: impl Iterator<Item = Option<u8>>) -> Option<u8> {
-    let (_, second) = by_peer
-        .fold((None, None), |(first, second), it| (first.max(it), second.max(first.min(it))));
-    second
+/// Says when the losses of one peer count for all.
+#[derive(Default)]
+pub(crate) struct Trial {
+    calm_since: Option<Duration>,
+    until: Duration,
+}
+
+impl Trial {
+    /// `is_lossy` says whether any path is known to lose packets.
+    pub(crate) fn review(&mut self, now: Duration, is_lossy: bool) {
+        if !is_lossy {
+            self.calm_since.get_or_insert(now);
+        } else if self.calm_since.take().is_some_and(|since| since + CALM_TIME_MIN <= now) {
+            self.until = now + TRIAL_TIME;
+        }
+    }
+
+    /// What the paths of all peers show of the outages between this replica and any other: the second longest, or
+    /// in a trial the longest.
+    pub(crate) fn common_outage_ms(
+        &self,
+        now: Duration,
+        by_peer: impl Iterator<Item = Option<u8>>,
+    ) -> Option<u8> {
+        let (first, second) = by_peer
+            .fold((None, None), |(first, second), it| (first.max(it), second.max(first.min(it))));
+        if now < self.until { first } else { second }
+    }
 }

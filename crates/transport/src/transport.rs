@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, TokenBucket, codec};
 
 use crate::{
-    losses::{Losses, common_outage_ms},
+    losses::{Losses, Trial},
     packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
     parity::parity_for,
     path::{Estimate, GROUP_TIME_MAX, Path},
@@ -56,6 +56,7 @@ pub struct Transport {
     /// It is in debt while the site sends too much for datagrams.
     system_calls: TokenBucket,
     losses: Losses,
+    trial: Trial,
     outputs: Vec<Output>,
 }
 
@@ -74,7 +75,8 @@ impl Transport {
         let uplink = TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
         let peers = replicas.map(|_| Peer::default());
         let system_calls = TokenBucket::new(DATAGRAM_BYTES_PER_SECOND_MAX, DATAGRAM_BURST_BYTES);
-        Self { id, peers, uplink, system_calls, losses: Losses::default(), outputs: Vec::new() }
+        let (losses, trial, outputs) = Default::default();
+        Self { id, peers, uplink, system_calls, losses, trial, outputs }
     }
 
     /// Makes room for a peer, unless it has some.
@@ -182,7 +184,9 @@ impl Transport {
         if let (Some(sender), Some(ack)) = (&mut senders[Class::Ordered as usize], ack) {
             sender.on_ack(&ack);
         }
-        for fragment in path.unpack(shards).into_iter().chain(relayed) {
+        let fragments = path.unpack(shards);
+        self.trial.review(now, self.is_redundant(now));
+        for fragment in fragments.into_iter().chain(relayed) {
             if fragment.to != self.id {
                 self.relay(now, peer, fragment);
             } else if let Some(origin) = self.peers.get_mut(fragment.from)
@@ -206,7 +210,8 @@ impl Transport {
                 self.encode(now, to);
                 let report = report.get_or_insert_with(|| self.report(now));
                 let seen = self.ids().map(|peer| self.losses.outage_ms(peer));
-                report.outage_ms = self.losses.outage_ms(to).max(common_outage_ms(seen));
+                let common = self.trial.common_outage_ms(now, seen);
+                report.outage_ms = self.losses.outage_ms(to).max(common);
                 let receiver = self.peers[to].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
                 let packets = self.path_mut(to).pack(now, report, ack);
@@ -235,7 +240,8 @@ impl Transport {
 
     /// How long the outages on the way to `peer` are taken to be, if packets are lost there at all.
     fn outage(&self, now: Duration, peer: ReplicaId) -> Option<Duration> {
-        let common = common_outage_ms(self.ids().map(|other| self.outage_ms_with(now, other)));
+        let known = self.ids().map(|other| self.outage_ms_with(now, other));
+        let common = self.trial.common_outage_ms(now, known);
         self.outage_ms_with(now, peer).max(common).map(|ms| Duration::from_millis(ms.into()))
     }
 
