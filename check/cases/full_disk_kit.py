@@ -1,4 +1,4 @@
-"""Replica 2 is down, and the floor rises past it. Replica 0 restarts on a full disk, and replica 1 then dies for good."""
+"""Replica 2 is down, and the floor rises past it. Replica 0 restarts on a full disk, and replica 1 then dies."""
 
 import atexit
 import subprocess

@@ -1,4 +1,4 @@
-"""After a recovery, a replica loses its log and both copies of its timeline before its slow disk has saved a snapshot."""
+"""After a recovery, a replica loses its log and both copies of its timeline before it has saved a snapshot."""
 
 from collections.abc import Callable
 from pathlib import Path

@@ -314,22 +314,22 @@ fn blocks_that_a_peer_may_need_go_only_once_a_snapshot_has_not_fitted() {
 #[test]
 fn a_snapshot_that_began_on_a_full_disk_is_finished_once_there_is_room() {
     for gets_room in [false, true] {
-        let (mut host, bytes) = (Host::new(0), (4 << 10, 4 << 10));
-        host.options.space = SpaceOptions { ballast_bytes: bytes, reserve_bytes: bytes };
+        let (mut host, bytes) = (Host::new(0), |bytes| (bytes, bytes));
+        host.options.space =
+            SpaceOptions { ballast_bytes: bytes(4096), reserve_bytes: bytes(1 << 20) };
+        host.options.snapshots.slice_bytes = 1;
         drop(host.trusted());
-        host.disk.limit_capacity(host.disk.used_bytes());
-        let (mut rig, mut ledger) = (host.boot(), genesis_of(3000));
-        ledger.replay(&blocks(genesis_of(3000), &[])[..1]).unwrap().unwrap();
+        host.disk.limit_capacity(host.disk.used_bytes() + 200_000);
+        let (mut rig, mut ledger) = (host.boot(), genesis_of(50_000));
+        ledger.replay(&blocks(genesis_of(50_000), &[])[..1]).unwrap().unwrap();
         let header = *ledger.final_header();
         let finality = Finality { header, descendants: Vec::new(), certificate: certify(&header) };
         let save = SnapshotWork::Save((ledger.checkpoint(), finality).into());
+        rig.node.snapshots.run(rig.now, vec![save], &mut drop).unwrap();
+        assert_eq!(host.files("snapshot-saving").len(), 1);
         if gets_room {
             host.disk.heal();
         }
-        // The worker learns of the room only at the tick.
-        let tick = SnapshotJob::Tick(Tick { now: rig.now, peers: Vec::new() });
-        rig.now += Duration::from_secs(1);
-        rig.node.snapshots.run(rig.now, vec![save, SnapshotWork::Job(tick)], &mut drop).unwrap();
         for _ in 0..1000 {
             rig.now += Duration::from_millis(100);
             let tick = Tick { now: rig.now, peers: Vec::new() };
