@@ -11,7 +11,9 @@ With --control the disks are grown after the snapshot has been given up.
 
 import atexit
 import os
+import shutil
 import subprocess
+import time
 import uuid
 
 from kestrel import Client, Profile, Transfer
@@ -43,16 +45,34 @@ def have_logged(text: str) -> bool:
 with Client(Profile.load(site.dir / "cluster.toml"), site.key(1).read_text(), deadline_s=60) as bank:
     for _ in range(200):
         bank.pay_batch([(uuid.uuid4(), Transfer(101, 201, 2)) for _ in range(1000)])
+
+
+def used_bytes() -> int:
+    return sum(shutil.disk_usage(site.data(i)).used for i in ALL)
+
+
+def is_at_rest() -> bool:
+    before = used_bytes()
+    time.sleep(2)
+    return used_bytes() == before
+
+
+# A search waits for the history, so no replica owes any writes when its disk is measured.
+for i in ALL:
+    site.api(i, "/v1/payments?reference=none")
+until("idle disks", is_at_rest)
 leave_free(6)
 until("short disks", lambda: have_logged("room=Low"))
 slow.touch()
 site.raise_floor()
 until("the snapshots", lambda: all((site.data(i) / "snapshot-saving.draft").exists() for i in ALL), pause_s=0.01)
 if IS_CONTROL:
+    slow.unlink()
     until("their end", lambda: have_logged("gave up a snapshot"))
 leave_free(400)
+time.sleep(2)  # The worker reviews the room at a tick, so one should be waiting when the sync ends.
+slow.unlink(missing_ok=True)
 until("room", lambda: have_logged("room=Ample"))
-slow.unlink()
 
 
 def has_ended(i: int) -> bool:

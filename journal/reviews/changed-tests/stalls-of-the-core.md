@@ -8,6 +8,7 @@
 | `replica_that_missed_a_rollback_at_the_end_of_rules_2_diverges.py` | It no longer restarts the observer by hand. | That came only after the bug had been found. |
 | `a_replica_that_has_just_started_believes_no_observer` | It was expected to fail. It now demands that an observer is believed at once, but only under rules that it can run. | The old form asked for a wait, which was one way to get that. |
 | `a_full_disk_is_freed_without_a_new_seal` | The job has two heights, and the second is the highest. | It also shows that the second is not used before a snapshot has failed. |
+| The simulator's reasons for a stop | A replica that miscomputes may also stop with `Fatal::Replay`. | It is the same divergence, at the block that ends rules 2. A sound replica may stop with neither. |
 | Two tests in `crates/server/src/peers/tests.rs` | They pin wire version 7 instead of 6. | Versions 5 and 6 are still spoken, as the cases with releases 0.3.0 and 0.4.0 show. |
 
 ## Oracles that had become weaker
