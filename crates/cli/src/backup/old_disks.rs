@@ -6,20 +6,20 @@ use anyhow::{Context, Result};
 use kestrel_ledger::KeyState;
 use kestrel_server::Config;
 use kestrel_store::{
-    Life, Log, LogContents, Owner, RealDisk,
+    Life, Log, LogContents, Owner, RealDisk, ScannedLog,
     history::{SegmentFiles, StoredBlock},
     snapshot,
 };
 use kestrel_types::{
-    Batch, BlockId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId, Operation,
-    Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
+    Batch, BlockId, ClusterId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId,
+    Operation, Outcome, REPLICA_IDS, ReplicaId, Request, Role, RulesVersion,
 };
 
 use super::coverage::Coverage;
 use crate::{
     layout::Layout,
     output::note,
-    revocations::{added_by, revoked_by},
+    revocations::{ExactKey, Listed, Revocations, added_by, revoked_by},
 };
 
 /// The data directory of one of the old cluster's replicas.
@@ -60,9 +60,23 @@ pub(super) fn later_on_disk(
     if found.is_none() {
         let snapshots = snapshot::heights(&RealDisk::new(&old.data_dir)?)?;
         snapshots.into_iter().for_each(|height| coverage.note_reached(height));
+        coverage.note_reached(scan(old, end)?.1.contents().start().unwrap_or_default());
         coverage.require_all_after(end.height)?;
     }
     Ok(found)
+}
+
+fn scan(old: &OldDisk, end: &Header) -> Result<(RealDisk, ScannedLog)> {
+    let disk = RealDisk::new(&old.data_dir)?;
+    let owner = Owner { cluster: end.cluster, replica: old.id };
+    let log = Log::scan(&disk, &Life { owner, ..Life::default() })?;
+    Ok((disk, log))
+}
+
+/// Whether the directory has this replica's log, with no sign that a part is missing.
+/// Otherwise it may be a bad copy of a disk that holds more.
+pub(super) fn has_whole_log(old: &OldDisk, end: &Header) -> Result<bool> {
+    Ok(scan(old, end)?.1.is_whole())
 }
 
 /// A block after `end` in this replica's log that passes the test.
@@ -73,9 +87,7 @@ fn later_in_log(
     end: &Header,
     mut test: impl FnMut(BlockId, &[Batch]) -> bool,
 ) -> Result<Option<Height>> {
-    let (disk, owner) =
-        (RealDisk::new(&old.data_dir)?, Owner { cluster: end.cluster, replica: old.id });
-    let log = Log::scan(&disk, &Life { owner, ..Life::default() })?;
+    let (disk, log) = scan(old, end)?;
     let LogContents { blocks, withdrawn, cut_off, .. } = log.contents();
     for logged in [blocks, withdrawn, cut_off].into_iter().flatten() {
         if is_later(logged.block.id, end) {
@@ -134,6 +146,19 @@ pub(super) fn later_revocations(
         })
     };
     changes.revoked.into_iter().filter(|it| !is_of_namesake(it)).map(|(id, _)| id).collect()
+}
+
+/// The keys in the lists that the old replicas keep beside their settings.
+pub(super) fn listed_revocations(old: &Layout, cluster: ClusterId) -> Vec<ExactKey> {
+    let mut listed = Listed::default();
+    for id in (0..REPLICA_IDS as u8).map(ReplicaId) {
+        let list = Revocations(Layout(old.replica(id)).revocations(), cluster);
+        match list.bytes(0, u64::MAX) {
+            Ok(bytes) => listed.merge(Listed::of_replica(&bytes, cluster)),
+            Err(error) => note(format_args!("cannot read {}: {error}", list.0.display())),
+        }
+    }
+    listed.keys
 }
 
 #[derive(Default)]

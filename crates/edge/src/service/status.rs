@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_ledger::FinalState;
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, BlockId, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature,
-    Verifier,
+    Block, BlockId, DiskState, Epoch, Finality, Height, Incarnation, MemberKey, RecoveryOrder,
+    Signature, Verifier,
 };
 use tokio::sync::watch;
 
@@ -44,6 +45,7 @@ impl Service {
             cluster: self.gateway.cluster().0.0.into(),
             final_height: status.final_header.height.0,
             takes_details: Some(true),
+            takes_deadlines: Some(true),
             logged_term: Some(logged.term.0),
             logged_height: Some(logged.height.0),
         }
@@ -93,14 +95,20 @@ impl Service {
             })?;
         let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
         let keys = self.stored_keys(request.read_keys.as_ref()).await?;
-        let is_archived = match request.read_keys {
-            Some(_) => Some(
-                self.gateway
-                    .inspect(|state, _| state.is_archived())
-                    .await
-                    .map_err(super::turned_away)?,
-            ),
-            None => None,
+        let look = |state: &FinalState<'_>, _: Option<&Finality>| pb::RecoverResponse {
+            is_archived: Some(state.is_archived()),
+            archivers: state.archivers().iter().map(|key| key.0).collect(),
+            roster: Some((&*state.roster()).into()),
+            floor: state.globals().floor.0,
+            ..Default::default()
+        };
+        let of_state = match request.read_keys {
+            Some(_) => self.gateway.inspect(look).await.map_err(super::turned_away)?,
+            None => pb::RecoverResponse::default(),
+        };
+        let revocations = match request.read_revocations {
+            Some(from) => self.page_of_revocations(from).await?,
+            None => Vec::new(),
         };
         self.gateway.replica().recover(order);
         let stranded = status.stranded.unwrap_or_default();
@@ -117,9 +125,10 @@ impl Service {
             certified_term: status.certified_term.0,
             blocks,
             keys,
-            is_archived,
+            revocations,
             only_key: self.lockout().only_key().map(|key| key.0),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
+            ..of_state
         })
     }
 
@@ -141,7 +150,13 @@ impl Service {
         let mut reports = self.gateway.replica().peer_reports(request.dial_observers()).await;
         let (extent, storage) = (self.gateway.history().extent(), self.gateway.storage());
         reports.members_without_since.extend(self.gateway.members_without_since());
+        // A replica that cannot tell now would not take a floor either.
+        let held = match key.identity.is_archiver() && self.stream_watcher.is_serving() {
+            true => self.held_by_other_archivers(key, (Some(0), Height(0))).await?,
+            false => None,
+        };
         Ok(pb::ReplicaStatus {
+            held_by_other_archivers: held.map(|it| it.0),
             members_without_since: reports.members_without_since.iter().map(|it| it.0).collect(),
             reported_heights: reports.final_heights.iter().map(|it| it.0).collect(),
             floor: extent.oldest.0,
