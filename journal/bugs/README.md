@@ -340,6 +340,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restored leader with a rival of a closing block never catches up](consensus/rival-of-a-closing-block.md) | fixed |
 | [Four scenarios of links failed on some seeds](consensus/scenarios-of-links-that-fail.md) | fixed |
 | [Timed scenarios of members failed on some seeds](consensus/scenarios-of-members-that-fail.md) | fixed |
+| [A short outage dropped the time before it from a hold](consensus/short-outage-drops-the-time-before-it.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [A busy moment made a gateway hold its members back for seconds](consensus/short-queue-throttles-a-gateway.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
@@ -843,6 +844,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The repair of a new segment forgot which ids its lost block does not have](storage/repair-forgets-what-a-lost-block-lacks.md) | fixed |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
+| [Room that was made during a snapshot stopped every replica](storage/room-during-a-snapshot.md) | fixed |
 | [A start loaded all ids into memory, or opened every segment](storage/start-loads-all-ids.md) | fixed |
 | [Five days of ids took more reads than an ordinary disk does](storage/uncached-ids-exhaust-the-disk.md) | fixed |
 | [An undated first block made the disk seem to last far longer](storage/undated-first-block-hides-growth.md) | fixed |

@@ -111,7 +111,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Snapshots keep their pace](snapshots-keep-their-pace.md).
-- [Tests that changed with wire version 7 and the deletions of a full replica](stalls-of-the-core.md). Two cases waited for the very bug that they show, and two tests pin the wire version.
+- [Tests that changed with the fixes to stalls, and two oracles that are strict again](stalls-of-the-core.md). Two cases waited for the very bug that they show, and two tests pin the wire version. Two excuses of the simulator are narrower.
 - [Tests changed for the status page, a fork under a lost pack, titles and killed commands](status-and-forks.md).
 - [The checks that release 0.2.0 loosened are strict again](strict-again.md). An audit found eleven groups of checks that had been loosened or never run, K94 to K104. This page says what each now demands, and what it still excuses.
 - [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
