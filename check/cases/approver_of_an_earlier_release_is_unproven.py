@@ -1,5 +1,6 @@
 # Verdict: fails (K46)
-"""Release 0.4.0 registers an approver with a public key that nobody holds. Under rules 5 the threshold is raised to need it.
+"""Release 0.4.0 registers an approver with a public key that nobody holds. Under rules 5 the threshold is raised to
+need it.
 
 Hoped for: that order is refused. What happens: it settles, and no later one can. With --control the key is held.
 """

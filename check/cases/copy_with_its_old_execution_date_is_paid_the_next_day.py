@@ -1,6 +1,6 @@
 # Verdict: holds (files)
-"""A pain.001 for one day is paid. It comes again 21 hours later under a new MsgId, with the same date of execution, and the
-same EndToEndIds, accounts and amounts.
+"""A pain.001 for one day is paid. It comes again 21 hours later under a new MsgId, with the same date of execution, and
+the same EndToEndIds, accounts and amounts.
 
 docs/known-issues.md says that it looks like the next payroll, but that would have another date, which the claim of the
 rows already covers. With --control it comes after 12 hours.

@@ -1,6 +1,7 @@
 # Verdict: holds (files)
 """A customer's pain.001 has three rows, and only the last has a UETR. It is paid, and comes again seconds later under a
-new MsgId. The ledger knows that UETR, and the command says that the row is not applied again. It pays the other two twice.
+new MsgId. The ledger knows that UETR, and the command says that the row is not applied again. It pays the other two
+twice.
 
 Promised (docs/known-issues.md): rows with no ids are paid again under a new name only after 20 hours.
 With --control no row has a UETR.

@@ -3,10 +3,9 @@
 """All replicas are down for three days, and come back. Before it confirms the date, which lets payments in again, the
 operator's program suspends a member. It sends its commands through a logbook, and the ledger requires signatures.
 
-Promised (docs/guarantees.md, "The date"): "A replica that cannot tell the date ... still serves reads, and the operator's
-commands that move no money."
-Under rules 5 the logbook gives the command an id, which is dated by the program's right clock and must not be
-mistimed for that. With --control the outage is short.
+Promised (docs/guarantees.md, "The date"): "A replica that cannot tell the date ... still serves reads, and the
+operator's commands that move no money." Under rules 5 the logbook gives the command an id, which is dated by the
+program's right clock and must not be mistimed for that. With --control the outage is short.
 """
 
 import functools

@@ -1,9 +1,9 @@
 # Verdict under rules 9999: holds (files)
-"""A pacs.008 is paid. Two days later the ledger has forgotten it, and the hub exports it again: the same MsgId, UETR and
-IntrBkSttlmDt, and the time of the export as its CreDtTm.
+"""A pacs.008 is paid. Two days later the ledger has forgotten it, and the hub exports it again: the same MsgId, UETR
+and IntrBkSttlmDt, and the time of the export as its CreDtTm.
 
-docs/known-issues.md says that a new payment looks the same. But this one states a day that had ended everywhere before the
-retained history begins. With --control the CreDtTm stays.
+docs/known-issues.md says that a new payment looks the same. But this one states a day that had ended everywhere before
+the retained history begins. With --control the CreDtTm stays.
 """
 
 import os

@@ -2,7 +2,8 @@
 """JSON with a UUID is paid. A later `--recent` backup is restored, which keeps that payment but not its block. The hub
 sends the same bytes again, and is told "It is unpaid".
 
-Promised (docs/payment-ids.md): a repeat past retention is too old, and may have settled. With --control the backup is whole.
+Promised (docs/payment-ids.md): a repeat past retention is too old, and may have settled. With --control the backup is
+whole.
 """
 
 import shutil

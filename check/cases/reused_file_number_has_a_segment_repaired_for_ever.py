@@ -2,12 +2,12 @@
 """A member sends one batch of four transfers under client 2^53 - 5, whose old numbers rules 5 forget: two numbers in a
 row, one that frees them, and the first again. The last must be a repeat. Others then pay as usual.
 
-Promised (docs/guarantees.md): "A member's limits are its own", and one member's requests hold up no other's.
-While it settled anew: the index of that segment has runs that overlap. Each merge into a skip index takes it for damaged, so every
-replica reads, indexes and writes the segment again, without end, and also after a restart. No skip index is ever made.
-With segments of the default size that is 140 MB a second on an idle ledger. Other members' repeats and statements get
-`history_missing` now and then, and `kestrel status` says at times that blocks are lost.
-With --control the fourth transfer is left out.
+Promised (docs/guarantees.md): "A member's limits are its own", and one member's requests hold up no other's. While it
+settled anew: the index of that segment has runs that overlap. Each merge into a skip index takes it for damaged, so
+every replica reads, indexes and writes the segment again, without end, and also after a restart. No skip index is ever
+made. With segments of the default size that is 140 MB a second on an idle ledger. Other members' repeats and statements
+get `history_missing` now and then, and `kestrel status` says at times that blocks are lost. With --control the fourth
+transfer is left out.
 """
 
 import time

@@ -12,8 +12,8 @@ import time
 
 from cluster import RULES
 from desk import PATIENT
-from known_kit import Site, until, verdict
 from kestrel import Client, Profile, Transfer
+from known_kit import Site, until, verdict
 
 RANGES = 300  # More than one request frees.
 site = Site(replicas=1, signed=True)
