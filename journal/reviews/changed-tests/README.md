@@ -42,7 +42,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [A full disk is freed only as far as a majority has come](full-disk-needs-a-majority.md).
 - [Changed tests: harnesses](harnesses.md).
-- [Three expected failures that now hold](hashes-and-fast-clocks.md). Two cases leave out a race that the gateway's search cannot win, and one has another clock.
+- [Tests of hashes, claims and fast clocks](hashes-and-fast-clocks.md). Three expected failures now hold, and one test demanded that two ways bar each other.
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
 - [Tests that changed when history came to be given up only by name](history-by-name.md). `floor raise` and `restore` must now name what they give up, and an archiver's key is bounded.
