@@ -11,6 +11,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [A hash, or a return with no claims, repeated what a connector had sent](clients/bare-hash.md) | partly fixed |
 | [A client's own token passes on a fork below the floor](clients/own-token-passes-below-the-floor.md) | open |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
@@ -19,13 +20,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [With three replicas down, one wrong clock stalls the rest](consensus/one-clock-stalls-a-bare-majority.md) | partly fixed |
 | [One replica's losses were noticed late](consensus/one-lossy-replica-is-noticed-late.md) | partly fixed |
 | [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | stated limit |
+| [A copy of an earlier release's file was paid under a new name](files/copy-of-an-old-file.md) | partly fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | stated limit |
 | [A file was paid again under a renewed date, or under a new name on the same day](files/renewed-date-or-name.md) | partly fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | partly fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | partly fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | stated limit |
 | [A refused instruction settled after a recovery, if its date was ahead](recovery/fast-date-outlives-a-recovery.md) | partly fixed |
+| [A refused payment settles after a recovery, although its `since` is older](recovery/old-since-passes-a-recovery.md) | open |
 | [A replica that is restored by a moment can win the same term twice](recovery/restored-candidate-wins-a-term-twice.md) | stated limit |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | stated limit |
 | [A revoked key pays again after a recovery or a restore](recovery/revoked-key-is-back-after-a-recovery.md) | open |
@@ -35,11 +39,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | partly fixed |
 | [A long search cannot pass a pack that the archive has lost](retention/search-cannot-pass-a-lost-pack.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
-| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
-| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
-| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
 | [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
@@ -51,7 +53,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
-| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | partly fixed |
 | [A cluster with a wrong result is called healthy](upgrades/wrong-result-without-an-archiver.md) | open |
 
 ## Backup
@@ -128,6 +130,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
+| [A hash, or a return with no claims, repeated what a connector had sent](clients/bare-hash.md) | partly fixed |
 | [K23: A converted logbook missed its copy after a restore](clients/converted-logbook-after-a-restore.md) | fixed |
 | [K12: Two copies of a logbook were both told of one command](clients/copies-of-a-logbook-share-a-command.md) | fixed |
 | [A gateway that is cut off reports its peers as down](clients/cut-off-gateway-reports-its-peers.md) | fixed |
@@ -366,6 +369,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A claim of rows that is past retention refuses a new file](files/claim-of-rows-past-retention.md) | fixed |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
 | [The connector paid a copy of what an earlier release had just paid](files/connector-pays-a-fresh-copy.md) | fixed |
+| [A copy of an earlier release's file was paid under a new name](files/copy-of-an-old-file.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | fixed |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
@@ -447,7 +451,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Three sound files were refused](files/sound-files-refused.md) | fixed |
-| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | fixed |
+| [Two kinds of sound file are refused](files/sound-files-that-are-refused.md) | partly fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
@@ -462,6 +466,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [One text id was paid by the connector, and again by CSV or a library](files/text-id-in-two-ways.md) | partly fixed |
+| [A large file was never paid over a thin line](files/thin-line.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
 | [A search for an earlier release's payment counted as empty when its time was up](files/unfinished-search.md) | fixed |
@@ -498,6 +503,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A follower that began to catch up with a backlog pulled the same blocks again and again](recovery/a-catch-up-pulls-the-same-blocks-again.md) | fixed |
+| [A refused acceptance settled after a restore, if its offer was below the floor](recovery/acceptance-below-the-floor.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
 | [An accused voter that had missed an epoch never came back](recovery/accused-voter-misses-an-epoch.md) | fixed |
 | [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
@@ -533,6 +539,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
+| [A refused payment settles after a recovery, although its `since` is older](recovery/old-since-passes-a-recovery.md) | open |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
 | [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | fixed |
@@ -689,8 +696,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A change to prefunded forgot the debt of a credit that was paid out](rules/change-to-prefunded-forgets-a-debt.md) | fixed |
 | [A close overtook the record of a payout](rules/close-overtakes-a-record.md) | fixed |
 | [One member's expiries kept another's money reserved](rules/expiries-wait-behind-another-member.md) | fixed |
+| [A forgotten number of the files' client is used again](rules/forgotten-file-number-is-used-again.md) | fixed |
+| [A logbook cannot suspend a member while the date is in doubt](rules/logbooks-setting-waits-for-the-date.md) | fixed |
 | [K4: A credit was settled and withdrawn too, in a currency with no model](rules/no-model-pays-twice.md) | fixed |
 | [The operator's feed asked it to pay out its own settlement](rules/operator-is-asked-to-pay-its-own-settlement.md) | fixed |
+| [A credit that rules 4 left in a second account is spent](rules/paid-out-credit-in-a-second-account.md) | fixed |
 | [A prefunded close freed no cap beside an unlimited overdraft](rules/prefunded-close-needs-room.md) | fixed |
 | [The remedy for a currency with no model invited a second payout](rules/remedy-invites-a-second-payout.md) | fixed |
 | [A credit that backed a reservation was paid out](rules/reserved-credit-is-paid-out.md) | fixed |
@@ -720,7 +730,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
-| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
 | [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
@@ -731,10 +741,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [The next observer got the key that an order had removed](security/next-observer-gets-a-removed-key.md) | fixed |
-| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
+| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | fixed |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
-| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
+| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
 | [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
@@ -895,7 +905,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
 | [A cursor from a lost block passed after a backup of 0.1.0 was restored](upgrades/cursor-passes-an-old-backup.md) | fixed |
 | [An emptied replica of a restored migration called new ids too old](upgrades/emptied-replica-calls-new-ids-too-old.md) | fixed |
-| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | partly fixed |
 | [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
 | [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | fixed |
