@@ -24,5 +24,11 @@ assert site.pay(0, 1, 777)["verdict"] == "settled"
 site.run(second)
 site.stop(0)
 site.empty(0)
-code, _ = site.attempt(site.ending("restore first --dir new --replicas 1" + " --archive second" * IS_CONTROL))
+code, said = site.attempt(site.ending("restore first --dir new --replicas 1" + " --archive second" * IS_CONTROL))
+if code and not IS_CONTROL:
+    assert "name it with --archive" in said
+    assert "holds later requests" in site.run(
+        site.ending("restore first --dir new --replicas 1 --archive second"), exits=1
+    )
+    site.run(site.ending("restore second --dir new --replicas 1 --archive first"))
 verdict(code == 0 and "restore gave up a payment that the second archive holds")

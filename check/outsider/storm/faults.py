@@ -468,7 +468,7 @@ class Storm(Faults):
     def kestrel(self, *words, seconds=2 * PATIENCE_S):
         # The record has no place for a lost revocation that `open` repeats, so these lists count as lost too.
         for listed in self.cluster.directory.glob("replica-*/revocations"):
-            listed.unlink()
+            listed.unlink(missing_ok=True)
         command = ["timeout", "--signal=KILL", seconds, self.cluster.binary, *words]
         return subprocess.run([*map(str, command)], capture_output=True, text=True)
 

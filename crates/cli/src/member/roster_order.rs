@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use kestrel_api::handover;
 use kestrel_api::{json::encode, pb};
 use kestrel_client::{Error, Profile, ReplicaProfile};
-use kestrel_server::{HANDOVERS_FILE, lists};
+use kestrel_server::HANDOVERS_FILE;
+use kestrel_server::lists;
 use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster};
 use serde_json::{Value, json};
 
