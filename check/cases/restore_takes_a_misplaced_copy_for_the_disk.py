@@ -30,4 +30,7 @@ for i in range(3):
 shutil.copy(site.dir / "cluster.toml", "old")
 code, said = site.attempt("restore backup --profile old/cluster.toml --dir new --replicas 1")
 print(*(line for line in said.splitlines() if "No later request" in line))
+if code and not IS_CONTROL:
+    assert said.count("has no whole log") == 3
+    site.run("restore backup --profile old/cluster.toml --dir new --replicas 1 --lost 0,1,2")
 verdict(code == 0 and "restore gave up a payment that three disks beside the profile hold, and called them compared")

@@ -42,7 +42,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [A full disk is freed only as far as a majority has come](full-disk-needs-a-majority.md).
 - [Changed tests: harnesses](harnesses.md).
-- [Three expected failures that now hold](hashes-and-fast-clocks.md). Two cases leave out a race that the gateway's search cannot win, and one has another clock.
+- [Tests of hashes, claims and fast clocks](hashes-and-fast-clocks.md). Three expected failures now hold, and one test demanded that two ways bar each other.
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
 - [Tests that changed when history came to be given up only by name](history-by-name.md). `floor raise` and `restore` must now name what they give up, and an archiver's key is bounded.
@@ -111,7 +111,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Snapshots keep their pace](snapshots-keep-their-pace.md).
-- [Tests that changed with wire version 7 and the deletions of a full replica](stalls-of-the-core.md). Two cases waited for the very bug that they show, and two tests pin the wire version.
+- [Tests that changed with the fixes to stalls, and two oracles that are strict again](stalls-of-the-core.md). Two cases waited for the very bug that they show, and two tests pin the wire version. Two excuses of the simulator are narrower.
 - [Tests changed for the status page, a fork under a lost pack, titles and killed commands](status-and-forks.md).
 - [The checks that release 0.2.0 loosened are strict again](strict-again.md). An audit found eleven groups of checks that had been loosened or never run, K94 to K104. This page says what each now demands, and what it still excuses.
 - [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
