@@ -15,7 +15,15 @@ An independent test of the operator's tools refuted the stated limit that they g
 | A voter that the profile predates | The voters came from the profile. | The source's roster counts too, once the source is verified. | `restore_overlooks_voters_that_its_profile_predates.py` |
 | A disk copied one level too deep, or in part | Any directory that was not empty counted as compared. | It needs that replica's log, with no part missing. | both `restore_takes_*_copy_for_the_disk.py` |
 
-The same test noticed that a lost or cut record of a settlement or a withdrawal makes that due again, which nothing said. Only the central bank's records show it, so both commands and both guides now say to compare them.
+An attack on these fixes found three holes in them.
+
+| Hole | Fix | Test |
+|---|---|---|
+| A lost copy of the first archive stood for the second, since it named no key. | A location that was not read excuses a key only if no other names any. | `recover_takes_a_lost_copy_for_the_second_archive.py` |
+| A revoked key's mark was dropped, although its archive went on under a key whose mark was lost. | It counts while a later archiver's key is in force and unmarked. | `recover_overlooks_an_archive_whose_key_was_replaced.py` |
+| A copy that ends inside the log looked whole. | The history's manifest and a segment must be there too. A copy that lacks only the ends of both still passes, as an old one does. | `restore_takes_a_copy_that_ends_inside_the_log.py` |
+
+The first test also noticed that a lost or cut record of a settlement or a withdrawal makes that due again, which nothing said. Only the central bank's records show it, so both commands and both guides now say to compare them.
 
 ## Cost
 

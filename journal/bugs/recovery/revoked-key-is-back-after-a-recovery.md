@@ -12,7 +12,7 @@ A review of the known issues found it. The key was revoked through the API or fr
 
 ## Fix
 
-Each replica lists every revoked key in `revocations` beside its settings, within some milliseconds of executing that block, with the final blocks that show which requests came before. `recover` and `open` ask each voter for its list, and `restore` reads those beside the old profile. That helps where the data is lost and the settings are not: with a `data_dir` on another device, or one that was emptied, damaged or put back.
+Each replica lists every revoked key in `revocations` beside its settings, within some milliseconds of executing that block, with the final blocks that show which requests came before. `recover` and `open` ask each voter for its list, and all three commands read those beside the profile. At first no observer was asked, as `recover_ignores_an_observers_list_of_revocations.py` showed. `recover` now asks them too, before it gives up their blocks. That takes an order, or the observer's key in the directory. Otherwise it asks for a copy of the file. That helps where the data is lost and the settings are not: with a `data_dir` on another device, or one that was emptied, damaged or put back.
 
 `open` opens nothing while a listed key of the operator's or a removed observer is back. `--with-key` and `--with-removed-observers` are the way out if too few approvers are left. A closed cluster whose one key has revoked itself passes to the key that `open` names.
 
@@ -34,4 +34,4 @@ If the whole machines are lost, [two histories leave the same disks](revocations
 
 ## Cost
 
-A pass over the table of keys on the executor, every ten seconds and after each revocation or change of limits, and a line of 140 bytes for each revoked key. Members wait for one more order if a key of the operator's has come back. A stolen replica can have `open` revoke a sound key.
+A pass over the table of keys on the executor, every ten seconds and after each revocation or change of limits, and a line of 140 bytes for each revoked key. Members wait for one more order if a key of the operator's has come back. A stolen voter or observer can have `open` revoke a sound key.

@@ -42,8 +42,11 @@ impl Marks {
         );
         let is_named = |key: &KeyId| current.iter().any(|it| it.keys.contains(key));
         let left = Vec::from_iter(self.keys.iter().copied().filter(|key| !is_named(key)));
-        // Nothing tells several archives that name no key from the copies of one.
-        let has_unknown = current.iter().any(|it| it.keys.is_empty());
+        // Nothing tells several archives that name no key from the copies of one. One that was not read may even be a
+        // copy of an archive that does name its keys.
+        let is_any_named = named.0.iter().any(|it| !it.keys.is_empty());
+        let has_unknown =
+            current.iter().any(|it| it.keys.is_empty() && (it.end.is_some() || !is_any_named));
         if left.len() > usize::from(has_unknown) { left } else { Vec::new() }
     }
 }

@@ -19,7 +19,7 @@ use super::coverage::Coverage;
 use crate::{
     layout::Layout,
     output::note,
-    revocations::{ExactKey, Listed, Revocations, added_by, revoked_by},
+    revocations::{Listed, Revocations, added_by, revoked_by},
 };
 
 /// The data directory of one of the old cluster's replicas.
@@ -76,7 +76,10 @@ fn scan(old: &OldDisk, end: &Header) -> Result<(RealDisk, ScannedLog)> {
 /// Whether the directory has this replica's log, with no sign that a part is missing.
 /// Otherwise it may be a bad copy of a disk that holds more.
 pub(super) fn has_whole_log(old: &OldDisk, end: &Header) -> Result<bool> {
-    Ok(scan(old, end)?.1.is_whole())
+    // A log that is cut short looks whole, so the files that go with it must be there too.
+    let (disk, log) = scan(old, end)?;
+    let has_blocks = log.contents().end().is_none() || !SegmentFiles::list(&disk)?.is_empty();
+    Ok(log.is_whole() && has_blocks && old.data_dir.join("history-manifest").exists())
 }
 
 /// A block after `end` in this replica's log that passes the test.
@@ -148,8 +151,8 @@ pub(super) fn later_revocations(
     changes.revoked.into_iter().filter(|it| !is_of_namesake(it)).map(|(id, _)| id).collect()
 }
 
-/// The keys in the lists that the old replicas keep beside their settings.
-pub(super) fn listed_revocations(old: &Layout, cluster: ClusterId) -> Vec<ExactKey> {
+/// What the lists say that lie beside the replicas' settings in this directory.
+pub(crate) fn listed_revocations(old: &Layout, cluster: ClusterId) -> Listed {
     let mut listed = Listed::default();
     for id in (0..REPLICA_IDS as u8).map(ReplicaId) {
         let list = Revocations(Layout(old.replica(id)).revocations(), cluster);
@@ -158,7 +161,7 @@ pub(super) fn listed_revocations(old: &Layout, cluster: ClusterId) -> Vec<ExactK
             Err(error) => note(format_args!("cannot read {}: {error}", list.0.display())),
         }
     }
-    listed.keys
+    listed
 }
 
 #[derive(Default)]

@@ -227,7 +227,7 @@ fn add_later_revocations(
         let key = stored(id).map(|it| ExactKey { id, fingerprint: it.credential.fingerprint() });
         revoked.extend(key.filter(|it| !revoked.contains(it)));
     }
-    for key in old_disks::listed_revocations(old, end.cluster) {
+    for key in old_disks::listed_revocations(old, end.cluster).keys {
         if !keys_in_force(ledger, &[key]).is_empty() && !revoked.contains(&key) {
             revoked.push(key);
         }

@@ -9,13 +9,15 @@ use futures_util::future::join_all;
 use kestrel_api::pb;
 use kestrel_client::{Client, Error, Freshness, Options};
 use kestrel_types::{
-    Admin, Identity, MemberId, MemberKey, Operation, Outcome, RecoveryOrder, ReplicaId, Seq,
+    Admin, Identity, MemberId, MemberKey, Operation, Outcome, RecoveryOrder, ReplicaId, ReplicaSet,
+    Seq,
 };
 use serde_json::Value;
 use tokio::time::Instant;
 
-use super::{CALL_TIMEOUT, Replicas, stored_keys::KeyStanding};
+use super::{CALL_TIMEOUT, Replicas, mandate::signers, plan::Disk, stored_keys::KeyStanding};
 use crate::{
+    backup::old_disks,
     layout::Layout,
     output::note,
     revocations::{ExactKey, Listed, Revocations, name, report_lost},
@@ -90,9 +92,45 @@ impl Replicas {
         })
     }
 
-    /// What the directory lists, and each replica that answers. Neither `recover` nor `open` succeeds without all.
+    /// As [`Self::listed_revocations`], with the lists of the observers. One that holds what the recovery loses will
+    /// stop, so it must be asked before.
+    pub(super) async fn revocations_with_observers(
+        &self,
+        layout: &Layout,
+        disks: &[Disk],
+    ) -> Result<Listed> {
+        let mut listed = self.listed_revocations(layout).await?;
+        let (profile, observers) = self.observers(layout, disks).await?;
+        let ask = async |id: ReplicaId| {
+            let keys = match self.keys.values().next().filter(|_| self.warrant.is_some()) {
+                Some(holder) => [(id, holder.clone())].into_iter().collect(),
+                None => signers(layout, ReplicaSet::default().with(id), None, None)?,
+            };
+            let (certificate, warrant) = (self.certificate.clone(), self.warrant.clone());
+            Self { profile: profile.clone(), certificate, keys, warrant }.list_of(id).await
+        };
+        let ids =
+            Vec::from_iter(observers.iter().filter(|id| profile.observers.get(*id).is_some()));
+        for (id, list) in ids.iter().zip(join_all(ids.iter().copied().map(ask)).await) {
+            match list {
+                Ok(bytes) => listed.merge(Listed::of_replica(&bytes, profile.cluster)),
+                Err(error) if !Layout(layout.replica(*id)).revocations().exists() => {
+                    note(format_args!(
+                        "cannot ask observer {id} for its revoked keys ({error:#}). If it has a file `revocations`, copy \
+                     that to {}",
+                        layout.replica(*id).display()
+                    ))
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(listed)
+    }
+
+    /// What the directory lists, and each voter that answers. Neither `recover` nor `open` succeeds without all.
     pub(super) async fn listed_revocations(&self, layout: &Layout) -> Result<Listed> {
         let mut listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
+        listed.merge(old_disks::listed_revocations(layout, self.profile.cluster));
         let ids = self.keys.ids();
         for (id, list) in ids.iter().zip(join_all(ids.iter().map(|id| self.list_of(id))).await) {
             match list {

@@ -143,7 +143,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         !(args.cut || args.keep)
             || !args.revoked.is_empty()
             || layout.revocations().exists()
-            || !replicas.listed_revocations(&layout).await?.keys.is_empty(),
+            || !replicas.revocations_with_observers(&layout, &disks).await?.keys.is_empty(),
         "--cut and --keep apply to revoked keys: name each with --revoked"
     );
     if let Some(confirmed) = args.continue_from
@@ -570,7 +570,7 @@ impl Replicas {
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
         let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
         let answer = answer.and_then(|it| it.map_err(|status| anyhow!("{}", status.message())));
-        let address = &self.profile.voters()[id].address;
+        let address = &self.profile.all_replicas()[id].address;
         answer.with_context(|| format!("replica {id} at {address}"))
     }
 }

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use futures_util::future::join_all;
 use kestrel_api::pb;
-use kestrel_client::{ReplicaProfile, ping_replica};
-use kestrel_types::{BlockId, Height, ReplicaId, ReplicaMap, Roster, Term};
+use kestrel_client::{Profile, ReplicaProfile, ping_replica};
+use kestrel_types::{BlockId, Height, ReplicaId, ReplicaMap, ReplicaSet, Roster, Term};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -32,7 +32,12 @@ impl From<pb::PingResponse> for Holding {
 }
 
 impl Replicas {
-    pub(super) async fn ask_observers(&self, layout: &Layout, disks: &[Disk]) -> Result<Observed> {
+    /// A profile with all that may still run, and those of them that have not been dropped.
+    pub(super) async fn observers(
+        &self,
+        layout: &Layout,
+        disks: &[Disk],
+    ) -> Result<(Profile, ReplicaSet)> {
         let (mut profile, keys) = (self.profile.clone(), self.profile.keys());
         let dropped = DroppedKeys::load(layout).ok();
         let is_dropped =
@@ -61,17 +66,21 @@ impl Replicas {
                 profile.observers.insert(id, ReplicaProfile { address, public_key });
             }
         }
+        // The last handover also lists those that have been dropped since.
+        let released = self.profile.released();
+        let released = released.iter().filter(|(_, it)| !is_dropped(it)).map(|(id, _)| id);
+        Ok((profile, listed.iter().chain(released).collect()))
+    }
+
+    pub(super) async fn ask_observers(&self, layout: &Layout, disks: &[Disk]) -> Result<Observed> {
+        let (profile, listed) = self.observers(layout, disks).await?;
         let ask = async |id| {
             let answer =
                 timeout(CALL_TIMEOUT, ping_replica(&profile, self.certificate.as_deref(), id));
             (id, answer.await.ok().and_then(Result::ok).map(Holding::from))
         };
         let answers = join_all(profile.observers.ids().iter().map(ask)).await.into_iter();
-        // The last handover also lists those that have been dropped since.
-        let released = self.profile.released();
-        let is_listed =
-            |id| listed.contains(id) || released.get(id).is_some_and(|it| !is_dropped(it));
-        Ok(Observed(answers.filter(|(id, it)| it.is_some() || is_listed(*id)).collect()))
+        Ok(Observed(answers.filter(|(id, it)| it.is_some() || listed.contains(*id)).collect()))
     }
 }
 
@@ -90,7 +99,7 @@ impl Observed {
         let paragraph = |(id, holding): (_, &Option<Holding>)| match *holding {
             None => format!(
                 "\n\nObserver {id} does not answer, and may hold more than these disks. Start it if you \
-                 can. Otherwise add --without-observer {id}."
+                 can. Otherwise copy any file `revocations` of its to replica-{id} in --dir, and add --without-observer {id}."
             ),
             Some(Holding { final_height: height, .. }) if height > kept => format!(
                 "\n\nReplica {id}, which does not vote, is final up to height {height}: that is MORE \

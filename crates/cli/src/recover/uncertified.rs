@@ -95,7 +95,7 @@ impl Replicas {
             return Ok(Uncertified::default());
         }
         let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
-        let listed = self.listed_revocations(&Layout(args.dir.clone())).await?;
+        let listed = self.revocations_with_observers(&Layout(args.dir.clone()), disks).await?;
         let mut known_final = known_final(&listed.final_blocks, best);
         let (mut tail, mut added, mut rules) = (Vec::new(), Vec::new(), best.rules);
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
@@ -125,8 +125,11 @@ impl Replicas {
         let mut revoked = Vec::from_iter(by_id.iter().map(|id| (*id, Height(0))));
         let (exact, mut in_force) = ([named.clone(), listed.keys].concat(), Vec::new());
         for (key, standing) in self.standings(best.replica, &exact).await? {
-            in_force
-                .extend((standing == KeyStanding::InForce && !named.contains(&key)).then_some(key));
+            let is_added =
+                added.iter().any(|(id, it)| *id == key.id && it.fingerprint() == key.fingerprint);
+            let may_serve =
+                standing == KeyStanding::InForce || standing == KeyStanding::Absent && is_added;
+            in_force.extend((may_serve && !named.contains(&key)).then_some(key));
             let is_void = standing == KeyStanding::Void
                 || standing != KeyStanding::InForce && gives_id_to_another(&batches, key);
             let entry = (key.id, if named.contains(&key) { Height(0) } else { known_final });
