@@ -9,11 +9,14 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A check of aliases, tokens and instructions from before a recovery](check-of-aliases-and-recoveries.md). Two independent tests on real processes found ten faults in these fixes. Eight are fixed, and two are known issues.
 - [The check of details, the rule of doubt and the index of ids](check-of-details-and-doubt.md). Aimed cases found nine bugs, of which two paid twice and one reported a payment that was never made. All are fixed, but for one stated limit. No record of clients under faults showed a lost payment, a second one or a wrong answer.
 - [The check of old payments, keys in tokens and the last fixes of 0.4.0](check-of-old-payments-and-tokens.md). Aimed cases found that a damaged outline was never made again, and reproduced the connector's second payment of a prompt copy. Both are fixed.
+- [An attack on the fixes to the operator's tools](check-of-orders-and-openings.md). Tests on real processes found six faults in the new guards. In three, `recover` or `restore` gives up a payment without naming it, which refutes that stated limit as it is worded. In one a revoked key pays again. Pooled accounts, the checksums of rows and the orders for the date and the floor held.
 - [The first check of the promises of release 0.2.0](check-of-release-0-2.md). Two promises were broken, and both have since been fixed. No payment was lost or answered wrongly. The judge had become more lenient in four places, of which three are tightened.
 - [The last check of the promises of release 0.3.0](check-of-release-0-3.md). No record that could be judged showed a lost or a second payment. One storm left a record that could not be judged.
 - [A check of the core, the connector and the operator's tools of 0.4.0](check-of-release-0-4-under-retention.md). Three independent checks on real processes found 16 faults in 0.4.0, and none that loses a payment in the core. A fourth found four in the repairs of recovery.
 - [The check of the redesigns of release 0.4.0](check-of-release-0-4.md). Aimed cases found ten bugs, of which four paid twice or used one credit twice. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
 - [The check of the connector, the reactor and the other late changes of 0.4.0](check-of-the-connector-and-the-reactor.md). Aimed cases found three bugs that paid twice, and one wrong status. All are fixed. No record of clients under faults showed a lost payment, a second one or a wrong answer.
+- [A check of the fixes to the core](check-of-the-dates-gain.md). Tests on real processes found three ways in which the date still gained a second day unconfirmed, and one new stall. The three ways held in one run each after a fix. The stall remains. No payment was found lost or paid twice.
+- [A check of the searches for rivals and copies](check-of-the-search-for-rivals.md). An independent test on real processes, at ad17780a2, found ten faults. Five pay twice, four refuse a sound payment, and one is a cost. Races between the ways held.
 - [The checks of the promises, up to release 0.1.0](earlier-checks-of-the-promises.md). The runs and the verdicts of each check from 34ee6a8 to fb52435d, with the promises as they were worded then.
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
 - [A second review of files, settlement models and the new indexes](files-and-settlements.md). Two ways in which CSV paid wrongly are ended. Nothing was found in the settlement models, or in making the indexes of 0.2.0 again.

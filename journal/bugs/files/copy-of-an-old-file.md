@@ -17,9 +17,15 @@ A gateway skips the blocks that have none of that release's client. The payments
 
 The old claim alone was not enough: its digest of the amounts includes the ids, which are made from the unknown name.
 
+[A test of this fix](../../reviews/check-of-the-search-for-rivals.md) found three faults, which are fixed:
+
+- Another customer's equal amount behind a settlement account was called a copy. There, only the old claim and an equal row now count.
+- A file that mixes rows with and without ids was not compared, nor was a dated one after 20 hours.
+- Each small pain.001 fetched all of those payments. The index of references now rules most out by their first `EndToEndId`. For 20,000 payments that was 1.9 MB, and is under 0.5.
+
 ## Cost
 
-Such a file's first run takes a few more reads, and fetches all that 0.4.0 has sent for the member in those hours. With 300,000 payments that took 4.3 s, in one run on a busy machine. One whose rows are all among those that an earlier release has just paid needs `--again`.
+Such a file's first run takes a few more reads. CSV, or a message with no `EndToEndId`, fetches all that 0.4.0 has sent for the member in those hours. With 300,000 payments that took 4.3 s, in one run on a busy machine. One whose rows are all among those that an earlier release has just paid needs `--again`.
 
 ## What is left
 
@@ -27,4 +33,4 @@ A command from before 0.4.0 registers a message with ids too late, or not at all
 
 ## Test
 
-[`copy_of_a_file_of_0_4_is_paid_under_a_new_name`](../../../check/cases/copy_of_a_file_of_0_4_is_paid_under_a_new_name.py) holds. [`connector_pays_a_copy_of_what_an_old_command_is_paying`](../../../check/cases/connector_pays_a_copy_of_what_an_old_command_is_paying.py) is expected to fail.
+[`copy_of_a_file_of_0_4_is_paid_under_a_new_name`](../../../check/cases/copy_of_a_file_of_0_4_is_paid_under_a_new_name.py) holds, as do `another_customers_file_is_called_a_copy_of_0_4s.py`, `copy_of_a_file_of_0_4_escapes_the_comparison.py` and `small_file_reads_a_day_of_0_4s_payments.py`. [`connector_pays_a_copy_of_what_an_old_command_is_paying`](../../../check/cases/connector_pays_a_copy_of_what_an_old_command_is_paying.py) is expected to fail.

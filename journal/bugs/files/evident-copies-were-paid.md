@@ -18,14 +18,14 @@ An independent test of the clients tried to refute the stated limits on repeated
 
 ## Fix
 
-The claim covers the rows that have no ids. A new file with such rows is also a copy if any of its other rows is recorded.
+One claim covers the rows that have no ids, and another all rows, since a second test paid a copy in which one row had gained a UETR. A new file with such rows is also a copy if any of its other rows is recorded.
 A file that states a day of execution claims its rows for good, unless that day was over when the file was made. Some programs write one fixed date for "at once".
 A message counts as no newer than the end of its `IntrBkSttlmDt` in the westernmost zone.
 
 ## Test
 
-`copy_with_one_id_pays_its_other_rows_again.py`, `copy_with_its_old_execution_date_is_paid_the_next_day.py` and `message_with_a_forgotten_settlement_date_is_paid_again.py`.
+`copy_with_one_id_pays_its_other_rows_again.py`, `copy_that_gains_one_id_is_paid_again.py`, `copy_with_its_old_execution_date_is_paid_the_next_day.py` and `message_with_a_forgotten_settlement_date_is_paid_again.py`.
 
 ## Cost
 
-A new pain.001 with rows that lack ids takes one more read, and a file that mixes both kinds of row up to 128 more. A message whose day of settlement is past retention needs `--late`.
+A new pain.001 with rows that lack ids takes one more read, and a file that mixes both kinds of row up to 130 more and another trip. A message whose day of settlement is past retention needs `--late`.

@@ -1,6 +1,6 @@
 # A refused instruction settled after an outage of over a day
 
-**Status:** fixed.
+**Status:** fixed. A long outage just after a recovery holds some sound files back.
 
 ## How it showed
 
@@ -28,3 +28,4 @@ The date of a claim that each member makes once in a timeline would be exact, bu
 ## Cost
 
 One more bisection of the headers for each timeline. On a ledger that was ever recovered, an unrecorded instruction from before the floor needs `after-recovery` too, and so does the acceptance of an offer below the floor.
+A second outage of about a day, within the first day of a timeline, is taken for its beginning too. What was made before its end then needs `after-recovery`, as `outage_of_a_day_after_a_recovery_holds_new_files_back.py` shows. That case is expected to fail.

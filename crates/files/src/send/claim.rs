@@ -233,19 +233,23 @@ pub(super) fn of_late_run(name: &str) -> (u64, Seq, Operation) {
     (LATE_CLIENT, Seq(seq + 1), nothing("late file".into()))
 }
 
-/// The id of the claim that the rows with no ids, in any order, were first sent under the name that it holds. That was
-/// on this day of the ledger's, or with none for the day that they state.
-pub(super) fn content_id(file: &PaymentFile, day: Option<u64>) -> PaymentId {
+/// The digest of some of a file's rows, in any order.
+pub(super) fn rows_digest<'a>(file: &PaymentFile, rows: impl Iterator<Item = &'a Item>) -> String {
     // A message's details hold its name, and its other texts are among those that are written.
     let details = |it: &Item| {
         String::from_utf8_lossy(if file.is_csv() { &it.details } else { &[] }).into_owned()
     };
-    let row = |it: &Item| digest([&it.origin.written, &amount(it), &details(it)]);
     let mut rows =
-        Vec::from_iter(file.items.iter().filter(|it| it.origin.source.is_made()).map(row));
+        Vec::from_iter(rows.map(|it| digest([&it.origin.written, &amount(it), &details(it)])));
     rows.sort_unstable();
+    digest(rows)
+}
+
+/// The id of the claim that the rows with this digest were first sent under the name that it holds. That was on this
+/// day of the ledger's, or with none for the day that they state.
+pub(super) fn content_id(rows: &str, day: Option<u64>) -> PaymentId {
     let day = day.map(|it| it.to_string()).unwrap_or_default();
-    PaymentId::from_name(&format!("content\0{}\0{day}", digest(rows)))
+    PaymentId::from_name(&format!("content\0{rows}\0{day}"))
 }
 
 pub(super) fn of_content(id: PaymentId, name: &str) -> Operation {

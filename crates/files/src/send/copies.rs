@@ -5,7 +5,7 @@ use kestrel_client::{Error, Freshness};
 use kestrel_types::{FILE_HASH_BITS, FILE_NAMES_MAX, Header, NAMES_CLIENT, RulesVersion, Seq};
 
 use super::{Run, claim};
-use crate::PaymentFile;
+use crate::{Due, PaymentFile};
 
 const HOUR_US: u64 = 3_600_000_000;
 const DAY_US: u64 = 24 * HOUR_US;
@@ -17,9 +17,15 @@ impl PaymentFile {
         self.is_csv() || self.format.starts_with("pain.001")
     }
 
-    /// Whether nothing else tells it from a file with equal rows.
-    pub(super) fn has_only_its_name(&self) -> bool {
-        self.is_customers() && self.items.iter().all(|it| it.origin.source.is_made())
+    /// Whether only its name tells some of its rows from the equal ones of another file.
+    pub(super) fn relies_on_its_name(&self) -> bool {
+        self.is_customers() && self.items.iter().any(|it| it.origin.source.is_made())
+    }
+
+    /// The day that it is for. One that was long past when the file was made, as SEPA's for "at once" is, tells no
+    /// payroll from the next.
+    pub(super) fn own_day(&self) -> Option<&Due> {
+        self.due.as_ref().filter(|it| self.created < Some(it.ends()))
     }
 }
 
@@ -43,7 +49,19 @@ impl Run<'_> {
         } else if must_be_new && (self.has_recorded_row().await? || self.is_old_copy().await?) {
             return Ok(false);
         }
-        Ok(!file.is_customers() || self.claim_content(&newest, must_be_new).await?)
+        // A copy may give some rows ids, or drop them.
+        let without_ids = file.items.iter().filter(|it| it.origin.source.is_made());
+        let mut digests = vec![
+            claim::rows_digest(file, file.items.iter()),
+            claim::rows_digest(file, without_ids),
+        ];
+        digests.dedup();
+        for rows in digests.iter().filter(|_| file.is_customers()) {
+            if !self.claim_content(rows, &newest, must_be_new).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether another file has sent a row that has an id of its own. It may then have sent those that have none.
@@ -54,32 +72,40 @@ impl Run<'_> {
         Ok(found.iter().any(|(at, it)| self.is_same(*at, &it.operation)))
     }
 
-    /// Claims the rows with no ids, unless they `must_be_new` and a file of another name has had them: lately, or for the
+    /// Claims the rows with this digest, unless they `must_be_new` and a file of another name has had them: lately, or for the
     /// day that they state.
-    async fn claim_content(&mut self, newest: &Header, must_be_new: bool) -> Result<bool, Error> {
+    async fn claim_content(
+        &mut self,
+        rows: &str,
+        newest: &Header,
+        must_be_new: bool,
+    ) -> Result<bool, Error> {
         let (file, today) = (self.file, newest.time.0 / DAY_US);
         let mut days = vec![Some(today.saturating_sub(1)), Some(today)];
         days.extend(file.due.as_ref().map(|_| None));
-        // A date that was long past when the file was made, as SEPA's for "at once" is, tells no payroll from the next.
-        let is_dated = file.due.as_ref().is_some_and(|it| file.created < Some(it.ends()));
-        let own = Some(today).filter(|_| !is_dated);
+        let own = file.own_day().is_none().then_some(today);
         for day in days.into_iter().filter(|it| must_be_new && *it != own) {
-            if self.is_anothers(day, newest).await? {
+            if self.is_anothers(rows, day, newest).await? {
                 return Ok(false);
             }
         }
-        let claim = claim::of_content(claim::content_id(file, own), &self.name());
+        let claim = claim::of_content(claim::content_id(rows, own), &self.name());
         let is_own = match self.try_claim(claim).await {
             // Another file's claim is past retention, and goes on guarding these rows.
             Err(Error::TooOld) if !must_be_new => false,
             claimed => claimed?.is_some(),
         };
-        Ok(is_own || !must_be_new || !self.is_anothers(own, newest).await?)
+        Ok(is_own || !must_be_new || !self.is_anothers(rows, own, newest).await?)
     }
 
     /// Whether the [claim of the rows](claim::content_id) for this day is another name's, and still counts.
-    async fn is_anothers(&self, day: Option<u64>, newest: &Header) -> Result<bool, Error> {
-        let id = claim::content_id(self.file, day);
+    async fn is_anothers(
+        &self,
+        rows: &str,
+        day: Option<u64>,
+        newest: &Header,
+    ) -> Result<bool, Error> {
+        let id = claim::content_id(rows, day);
         let own = claim::of_content(id, &self.name());
         let Some(found) = self.find(id).await?.filter(|it| it.operation.inner() != own.inner())
         else {

@@ -43,7 +43,7 @@ impl Run<'_> {
             return Ok(Past::Unknown);
         }
         let (newest, _) = self.client.header(None).await?;
-        if file.has_only_its_name() {
+        if file.relies_on_its_name() {
             self.watch_for_old_copy(&newest);
         }
         let is_old = match (newest.next_rules, file.is_csv()) {

@@ -1,16 +1,17 @@
-//! Recognises a [copy](super::copies) of a file with no ids that an earlier release has lately sent.
+//! Recognises a [copy](super::copies) of rows with no ids that an earlier release has lately sent.
 //!
 //! Those releases claimed no digest of a file's rows, so the rows are compared with the member's payments.
 
 use std::collections::{HashMap, HashSet};
 
 use kestrel_api::Cursor;
-use kestrel_client::{Error, FeedEntry};
+use kestrel_client::{Error, FeedEntry, Freshness, PaymentSearch};
 use kestrel_types::{
     AccountId, Amount, Header, Height, Operation, PaymentId, Timestamp, Transfer, UNCLAIMING_CLIENT,
 };
 
 use super::{Run, age, claim::Content, copies::COPY_WITHIN_US};
+use crate::Item;
 
 /// The feed is read backwards in spans that grow from this one.
 const FIRST_SPAN_BLOCKS: u64 = 256;
@@ -19,7 +20,12 @@ type Row = (AccountId, AccountId, Amount, Option<Box<str>>);
 
 /// Which of a file's rows an earlier release has sent under other ids.
 pub(super) struct OldCopy {
+    /// Equal rows count from then on.
+    recent: Timestamp,
+    /// A file that is written just like this one counts from then on, since that includes the day which it states.
     since: Timestamp,
+    /// Whether a settlement account stands for a customer, so that equal rows may be another customer's.
+    is_pooled: bool,
     content: Content,
     /// How many of each row are still to be found.
     missing: HashMap<Row, usize>,
@@ -48,7 +54,8 @@ impl OldCopy {
             && let Some(missing) = row(operation).and_then(|it| self.missing.get_mut(&it))
             && self.ids.insert(id)
         {
-            (*missing, self.has_row) = (missing.saturating_sub(1), true);
+            *missing = missing.saturating_sub(usize::from(entry.time > self.recent));
+            self.has_row = true;
         }
     }
 
@@ -57,7 +64,7 @@ impl OldCopy {
     }
 
     fn is_found(&self) -> bool {
-        self.has_row && self.has_name || self.missing.values().all(|it| *it == 0)
+        self.has_row && self.has_name || !self.is_pooled && self.missing.values().all(|it| *it == 0)
     }
 }
 
@@ -65,9 +72,14 @@ impl Run<'_> {
     /// Has the [search](Self::find_unclaimed) for the payments of releases before 0.4.0 note the equal ones.
     pub(super) fn watch_for_old_copy(&self, newest: &Header) {
         let mut missing = HashMap::new();
-        self.operations.iter().filter_map(row).for_each(|it| *missing.entry(it).or_default() += 1);
+        let rows = self.rows_without_ids().filter_map(|(_, it)| row(it));
+        rows.for_each(|it| *missing.entry(it).or_default() += 1);
+        let recent = Timestamp(newest.time.0.saturating_sub(COPY_WITHIN_US));
+        let is_pooled = |it: &Item| it.origin.is_payer_pooled || it.origin.is_payee_pooled;
         self.old_copy.replace(Some(Box::new(OldCopy {
-            since: Timestamp(newest.time.0.saturating_sub(COPY_WITHIN_US)),
+            recent,
+            since: self.file.own_day().map_or(recent, |it| age::ledger_time(it.time).min(recent)),
+            is_pooled: self.rows_without_ids().any(|(item, _)| is_pooled(item)),
             content: Content::of(&self.file.items),
             missing,
             ids: self.file.items.iter().map(|it| it.id).collect(),
@@ -77,9 +89,40 @@ impl Run<'_> {
         })));
     }
 
+    fn rows_without_ids(&self) -> impl Iterator<Item = (&Item, &Operation)> {
+        self.file.items.iter().zip(&self.operations).filter(|(it, _)| it.origin.source.is_made())
+    }
+
+    /// Whether the index of references shows that release 0.4.0 has not sent the first of those rows. It sent them in
+    /// their order. That spares reading all that it has sent.
+    async fn lacks_first_row(&self) -> Result<bool, Error> {
+        let Some((item, operation)) = self.rows_without_ids().next() else { return Ok(true) };
+        // Many payments may share any other text.
+        let is_own = item.names.end_to_end.as_ref().is_some_and(|it| it != "NOTPROVIDED");
+        let first = row(operation).filter(|_| is_own && !self.file.is_csv());
+        let Some((.., Some(reference))) = &first else { return Ok(false) };
+        let search = PaymentSearch::by_reference(reference)
+            .sent_by(self.client.identity().member)
+            .without_waiting_for_archive();
+        match Box::pin(self.client.find_payments(&search, Freshness::Session)).await {
+            Ok(found) => {
+                let mut sent = found.entries.iter().filter_map(|it| it.sent.as_ref());
+                Ok(!sent.any(|it| {
+                    it.client == UNCLAIMING_CLIENT && row(&it.request.operation) == first
+                }))
+            }
+            // The retained history has none.
+            Err(Error::TooOld) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Whether those releases, or 0.4.0, have sent the rows.
     pub(super) async fn is_old_copy(&self) -> Result<bool, Error> {
         let Some(mut copy) = self.old_copy.take() else { return Ok(false) };
+        if self.lacks_first_row().await? {
+            return Ok(copy.is_found());
+        }
         let now = self.client.feed_from_now().await?.cursor();
         let floor = self.since.height().next().max(copy.readable_from);
         let (mut end, mut span) = (now.height, FIRST_SPAN_BLOCKS);
