@@ -8,6 +8,7 @@ Cause: `Survey::findings` (cli/src/backup/survey.rs) has one flag for all marks 
 With --control the second archive is named.
 """
 
+import re
 import shutil
 
 from desk import PATIENT
@@ -30,5 +31,7 @@ if code and not IS_CONTROL:
     assert "holds later requests" in site.run(
         site.ending("restore first --dir new --replicas 1 --archive second"), exits=1
     )
+    key = re.search(r"--without-archive (0:\d+)", said)[1]
+    site.run(site.ending(f"restore first --dir short --replicas 1 --without-archive {key}"))
     site.run(site.ending("restore second --dir new --replicas 1 --archive first"))
 verdict(code == 0 and "restore gave up a payment that the second archive holds")

@@ -1,6 +1,6 @@
 //! How the commands keep the [lists of revoked keys](kestrel_server::revocations), and what they say of them.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kestrel_client::Client;
 use kestrel_server::revocations::TERMS_LISTED;
 pub(crate) use kestrel_server::revocations::{ExactKey, Listed, Revocations, parse_ids};
@@ -37,6 +37,12 @@ pub(crate) async fn list_final_blocks(
         }
     }
     Ok(())
+}
+
+/// Reads `0:KEY`.
+pub(crate) fn parse_operators_key(text: &str) -> Result<Identity> {
+    let id = parse_ids(text).filter(|it| it.member == MemberId::OPERATOR);
+    id.context("give the ids of the operator and its key, such as 0:2")
 }
 
 pub(crate) fn name(keys: &[Identity]) -> String {

@@ -27,4 +27,4 @@ The first test also noticed that a lost or cut record of a settlement or a withd
 
 ## Cost
 
-A restore of a cluster with observers needs them in `--lost`, and so does a disk with a damaged log. An archive that 0.4.0 wrote under several keys, or a wide retirement of the operator's clients, makes the commands ask for an archive that does not exist. `--without-archive 0:KEY` and `--give-up-after` answer that.
+A restore of a cluster with observers needs them in `--lost`, and so does a disk with a damaged log. An archive that 0.4.0 wrote under several keys, or a wide retirement of the operator's clients, makes the commands ask for an archive that does not exist. `--without-archive 0:KEY` answers that in both.

@@ -28,6 +28,8 @@ Each replica lists every revoked key in `revocations` beside its settings, withi
 
 If the whole machines are lost, [two histories leave the same disks](revocations-are-known-only-to-the-ledger.md#why-a-revocation-from-elsewhere-has-no-fix). Opening to each member once it has confirmed its keys does not help, since the thief's key can confirm as well as any. The operator can already suspend the members that it has yet to reach.
 
+A replica lists a key just after the answer. With all three killed straight after it, no list had the key in one of nine tries.
+
 ## Test
 
 `recover_misses_a_key_that_was_revoked_elsewhere.py`, `key_that_was_revoked_elsewhere_pays_after_the_opening.py`, `recovery_revives_an_operators_key_under_approvals.py` and both `open_lets_members_in_*.py` hold. [`recover_misses_a_key_that_only_lost_machines_saw_revoked`](../../../check/cases/recover_misses_a_key_that_only_lost_machines_saw_revoked.py) is expected to fail.

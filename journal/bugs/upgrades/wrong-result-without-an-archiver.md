@@ -12,7 +12,7 @@ A replica trusts its certified snapshot, and did not know that another build had
 
 ## Fix
 
-Each replica records its builds in `builds`, beside its settings. A start is a rollback if its build has run before another, or has a lower release. If its snapshot lies above the height at which the undone build began, it writes those blocks to `rolled-back`. `status` calls the cluster degraded while a majority has that file and no archiver has marked the ledger, and says how to audit them.
+Each replica records its builds in `builds`, beside its settings. A start is a rollback if its build has run before another, or has a lower release. If its snapshot lies above the height at which the undone build began, it writes those blocks to `rolled-back`. `status` calls the cluster degraded while a majority has that file, and says how to audit them. At first an archiver's mark excused that, but the mark outlasts the archiver, as `archiver_that_is_gone_hides_a_rollback.py` showed.
 
 Executing those blocks again at the start [was built once and replaced](../../reviews/changed-tests/wrong-results-move-to-the-archiver.md): it needs a second state in memory, and retention may have taken the blocks.
 

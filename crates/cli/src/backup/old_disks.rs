@@ -78,8 +78,12 @@ fn scan(old: &OldDisk, end: &Header) -> Result<(RealDisk, ScannedLog)> {
 pub(super) fn has_whole_log(old: &OldDisk, end: &Header) -> Result<bool> {
     // A log that is cut short looks whole, so the files that go with it must be there too.
     let (disk, log) = scan(old, end)?;
-    let has_blocks = log.contents().end().is_none() || !SegmentFiles::list(&disk)?.is_empty();
-    Ok(log.is_whole() && has_blocks && old.data_dir.join("history-manifest").exists())
+    let has = |name| old.data_dir.join(name).exists();
+    let has_the_rest = match log.contents().end() {
+        Some(_) => has("history-manifest") && !SegmentFiles::list(&disk)?.is_empty(),
+        None => has("disk-id") || has("went-back"),
+    };
+    Ok(log.is_whole() && has_the_rest)
 }
 
 /// A block after `end` in this replica's log that passes the test.

@@ -47,7 +47,7 @@ use crate::{
     member::session::Connection,
     old_files::refuse_old_files,
     output::show,
-    revocations::{ASK_MEMBERS, ExactKey, Revocations, report_lost},
+    revocations::{ASK_MEMBERS, ExactKey, Revocations, parse_operators_key, report_lost},
     warrant::WarrantOptions,
 };
 
@@ -76,6 +76,9 @@ pub(crate) struct Args {
     /// beside the profile does not list.
     #[arg(long, value_name = "LOCATION")]
     archive: Vec<String>,
+    /// Do not ask for the archive of this archiver's key, since it is named already, or lost.
+    #[arg(long, value_name = "0:KEY", value_parser = parse_operators_key)]
+    without_archive: Vec<Identity>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
@@ -338,6 +341,7 @@ fn survey(args: &Args, Source { kind, backup, is_given_up, .. }: &Source) -> Res
     };
     let lost = Vec::from_iter(args.lost.iter().copied().map(ReplicaId));
     let mut survey = Survey::make(end, &args.old, disk, copies, &args.archive, &lost)?;
+    args.without_archive.iter().for_each(|it| survey.excuse_archiver(it.key));
     if *is_given_up {
         survey.find(
             "a recovery has given up that block, so the source lacks all that has settled since"

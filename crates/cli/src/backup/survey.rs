@@ -12,7 +12,7 @@ use kestrel_client::{Client, Profile, ping_replica, refresh_profile};
 use kestrel_server::{Config, name_replicas};
 use kestrel_store::history::StoredBlock;
 use kestrel_types::{
-    Batch, ClusterKeys, Header, Height, MemberId, REPLICA_IDS, ReplicaId, ReplicaSet, codec,
+    Batch, ClusterKeys, Header, Height, KeyId, MemberId, REPLICA_IDS, ReplicaId, ReplicaSet, codec,
 };
 use tokio::time::timeout;
 
@@ -163,6 +163,11 @@ impl Survey {
         self.findings.push(finding);
     }
 
+    /// The operator has answered for the archive of this key.
+    pub(super) fn excuse_archiver(&mut self, key: KeyId) {
+        self.writers.get_or_insert_default().excuse(key);
+    }
+
     /// Takes in the archives and the replicas that the source itself shows. The profile may be older than that.
     pub(super) fn note_source(&mut self, Places { marks, replicas }: Places) {
         self.marks.add(marks);
@@ -187,7 +192,7 @@ impl Survey {
             Some(writers) => findings.extend(self.marks.unaccounted(writers).into_iter().map(|key| {
                 format!(
                     "{} has followed this ledger, and no named archive that reaches the floor is known to be that one's. It may hold later \
-                     requests: name it with --archive LOCATION",
+                     requests: name it with --archive LOCATION. If it is named already, or lost, add --without-archive 0:{key}",
                     name_archiver(key)
                 )
             })),

@@ -25,7 +25,7 @@ use super::{
 use crate::{
     layout::Layout,
     output::{note, show},
-    revocations::{name, parse_ids},
+    revocations::{name, parse_operators_key},
     warrant::WarrantOptions,
 };
 
@@ -46,17 +46,13 @@ pub(crate) struct OpenArgs {
     key: Option<PathBuf>,
     /// Open although this revoked key of the operator's is in force again, as when too few approvers are left to
     /// revoke it. Its holder can then read everything, and act.
-    #[arg(long, value_name = "0:KEY", value_parser = parse_key)]
+    #[arg(long, value_name = "0:KEY", value_parser = parse_operators_key)]
     with_key: Vec<Identity>,
     /// Open although a removed observer may be back. It can then read everything.
     #[arg(long)]
     with_removed_observers: bool,
     #[command(flatten)]
     warrant: WarrantOptions,
-}
-
-fn parse_key(text: &str) -> Result<Identity> {
-    parse_ids(text).context("give the ids of the operator and its key, such as 0:2")
 }
 
 pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {

@@ -147,7 +147,7 @@ impl Diagnosis {
         }
     }
 
-    /// A minority cannot have certified a result alone, and an archiver executes every block again.
+    /// A minority cannot have certified a result alone. An archiver's mark does not show that it still runs.
     fn note_rollback(&mut self, cluster: &Cluster<'_>) {
         let spans = Vec::from_iter(cluster.reached().filter_map(|it| it.rolled_back.as_ref()));
         let may_be_more = cluster.missing().len();
@@ -155,11 +155,10 @@ impl Diagnosis {
             (spans.iter().map(|it| it.start()).min(), spans.iter().map(|it| it.end()).max());
         if let Some((first, last)) = first.zip(last)
             && spans.len() + may_be_more >= quorum(cluster.0.ids().len())
-            && !cluster.reached().any(|it| it.is_archived == Some(true))
         {
             self.advice.push(format!(
-                "A release that was rolled back has certified blocks {first} to {last}, and no other has executed \
-                 them since, so their results may be wrong. Take a backup, and run `kestrel audit` on it, with one \
+                "A release that was rolled back has certified blocks {first} to {last}, and no replica has executed \
+                 them since, so their results may be wrong. Run `kestrel audit` on the archive, or on a new backup with one \
                  from before block {first} unless it reaches the genesis. If that passes, delete the file `{}` beside \
                  the settings of {}. If not, see \"A replica that diverged\" in docs/runbooks.md.",
                 crate::setup::builds::ROLLED_BACK_FILE,
