@@ -79,11 +79,9 @@ pub(super) fn has_whole_log(old: &OldDisk, end: &Header) -> Result<bool> {
     // A log that is cut short looks whole, so the files that go with it must be there too.
     let (disk, log) = scan(old, end)?;
     let has = |name| old.data_dir.join(name).exists();
-    let has_the_rest = match log.contents().end() {
-        Some(_) => has("history-manifest") && !SegmentFiles::list(&disk)?.is_empty(),
-        None => has("disk-id") || has("went-back"),
-    };
-    Ok(log.is_whole() && has_the_rest)
+    let has_history = has("history-manifest") && !SegmentFiles::list(&disk)?.is_empty();
+    // A replica that has started empty may have nothing final yet.
+    Ok(log.is_whole() && (has_history || has("went-back")))
 }
 
 /// A block after `end` in this replica's log that passes the test.
