@@ -178,7 +178,11 @@ def test_it_pays_once_after_the_floor_has_risen(language: str, tmp_path: Path) -
     with founded(tmp_path, 1) as live, live.client(1) as bank:
         floor = max(bank.pay(uuid.uuid4(), Transfer(PAYER, PAYEE, 1)).place.height for _ in range(3))
         operator = "--profile", live.profile_path, "--key", live.dir / "keys/operator.key"
-        live.run("floor", "raise", "--to", floor, "--give-up", f"1-{floor - 1}", *operator)
+        order = tmp_path / "floor.order"
+        live.run("floor", "raise", "--to", floor, "--give-up", f"1-{floor - 1}", "--propose", order, *operator)
+        for key in live.dir.glob("approvers/approver-*.key"):
+            live.run("order", "approve", order, "--key", key, "--profile", live.profile_path)
+        live.run("order", "submit", order, *operator)
         assert "too_old" in pay(1).lower()
         assert " settled " in pay(floor) == pay(floor)
         assert bank.balance(PAYER, "linearizable").balance == FUNDS - 8
