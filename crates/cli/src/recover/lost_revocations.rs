@@ -111,18 +111,9 @@ impl Replicas {
         };
         let ids =
             Vec::from_iter(observers.iter().filter(|id| profile.observers.get(*id).is_some()));
-        for (id, list) in ids.iter().zip(join_all(ids.iter().copied().map(ask)).await) {
-            match list {
-                Ok(bytes) => listed.merge(Listed::of_replica(&bytes, profile.cluster)),
-                Err(error) if !Layout(layout.replica(*id)).revocations().exists() => {
-                    note(format_args!(
-                        "cannot ask observer {id} for its revoked keys ({error:#}). If it has a file `revocations`, copy \
-                     that to {}",
-                        layout.replica(*id).display()
-                    ))
-                }
-                Err(_) => {}
-            }
+        // Where one may hold more, the operator is asked for a copy of its list.
+        for bytes in join_all(ids.into_iter().map(ask)).await.into_iter().flatten() {
+            listed.merge(Listed::of_replica(&bytes, profile.cluster));
         }
         Ok(listed)
     }

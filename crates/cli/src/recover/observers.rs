@@ -106,7 +106,8 @@ impl Observed {
                  THAN THESE DISKS are sure of. To keep those blocks, stop it and one voter whose disk is \
                  lost, empty that voter's data directory, and run `kestrel salvage --config replica.toml \
                  --from DIR` there, with a copy of replica {id}'s data directory. Then start both, and \
-                 run this again. To give them up instead, add --without-observer {id}."
+                 run this again. To give them up instead, copy any file `revocations` of its to replica-{id} in --dir, and \
+                 add --without-observer {id}."
             ),
             Some(Holding { logged: None, .. }) => format!(
                 "\n\nObserver {id} runs a release that does not say where its log ends, so it may hold MORE THAN \
