@@ -28,6 +28,18 @@ A checksum in each entry would not do, since a search for the sound key never re
 
 Some memory is still unchecked: the header and the globals, a tree's own lengths and pointers, the key of an undo record in the moment before its block is final, and an answer on its way out. Only ECC memory covers those.
 
+## Costs
+
+Callgrind counted the instructions of `Ledger::apply` in the example `national`, on one thread, for 51,000 operations of 300 members in batches of four. The build had 64 units and no link-time optimisation, and the release profile was not measured.
+
+| Load | Before | After | Deciding alone |
+|---|---|---|---|
+| Signed offers and acceptances | 1,433 million | 1,452 million, or 1.3% more | unchanged |
+| Unsigned transfers under numbers | 311 million | 330 million, or 6% more | unchanged |
+
+Most of the difference is in an iterator that this build did not inline. The functions that make the new checksums gained about 115 instructions for an offer or an acceptance, and 20 for a transfer.
+By the example `rows`, a range and a hold now take 474 bytes together, where the manual gave 420. Reads were not timed.
+
 ## Test
 
 [`corrupt_row_is_answered_as_a_balance`](../../../check/cases/corrupt_row_is_answered_as_a_balance.py) and [`corrupt_offer_hold_key_or_index_is_read`](../../../check/cases/corrupt_offer_hold_key_or_index_is_read.py) hold on a real replica.
