@@ -44,5 +44,5 @@ for _ in range(2):
     desk.attempt(f"archive fill --config {desk.dir}/replica-0/replica.toml --from archive")
 desk.start(0)
 assert desk.ready(0)
-lacking = [it for it in (paid[0], paid[2]) if "header" not in desk.call(0, f"/v1/header?height={it}", None, 1)]
+lacking = [it for it in (paid[0], paid[2]) if "header" not in desk.api(0, f"/v1/header?height={it}")]
 verdict(lacking and f"the archive holds the blocks {lacking} in sound packs, and fill does not bring them back")
