@@ -54,6 +54,12 @@ impl PaymentId {
         Self((u128::from_le_bytes(self.0) ^ u128::from_le_bytes(other.0)).to_le_bytes())
     }
 
+    /// What the ledger remembers beside this id, to show that a [sequel](crate::Subject::is_sequel) took it under rules 5.
+    #[must_use]
+    pub fn mark(self) -> Self {
+        self.paired_with(Self(*b"kestrel sequel 5"))
+    }
+
     /// A UUID of version 4, which is a valid UETR.
     pub fn from_random(bytes: [u8; 16]) -> Self {
         Self::with_version(4, bytes)

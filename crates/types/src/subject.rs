@@ -4,6 +4,8 @@
 //! prefix, and any name of a return or a notice with its payment. So each way first *claims* the other ways' ids, its
 //! *aliases*, by transfers of nothing, which the ledger refuses and records. See `journal/decisions/aliases.md`.
 
+use std::sync::LazyLock;
+
 use crate::{AccountId, Amount, NoticeKind, Operation, PaymentId, Transfer};
 
 /// What an instruction is, apart from the name that its sender gives it.
@@ -82,6 +84,20 @@ impl Subject {
     /// If `operation` is a claim on an alias, the id under which its instruction is sent.
     pub fn claimed_for(operation: &Operation) -> Option<PaymentId> {
         claim_words(operation)?.next()?.parse().ok()
+    }
+
+    /// Whether `operation` is a return or a notice, or a claim for one.
+    #[inline]
+    pub fn is_sequel(operation: &Operation) -> bool {
+        static PAYMENT_TAG: LazyLock<String> = LazyLock::new(|| Subject::Payment.tag());
+        match operation.inner() {
+            Operation::Return(_) | Operation::Notify(_) => true,
+            Operation::Transfer(it) if it.amount == Amount(0) => {
+                let words = it.reference.as_deref().and_then(|it| it.strip_prefix("alias "));
+                words.and_then(|it| it.split_once(' ')).is_some_and(|(_, tag)| tag != *PAYMENT_TAG)
+            }
+            _ => false,
+        }
     }
 
     /// Whether what is `recorded` under an alias may be this very instruction, or is its claim. A bare id can also be

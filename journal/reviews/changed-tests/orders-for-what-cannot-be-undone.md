@@ -18,3 +18,4 @@ Other changes to the rules have changed these:
 | `a_migrated_ledger_of_any_size_can_close_a_day` | It is still expected to fail, but has 500,000 positions, since its 100,001 now close. A new test holds with those. |
 | `a_new_file_makes_rules_5_forget_two_that_are_too_many_files_older_and_no_other_number` | It passed over the forgotten numbers, and now demands that they are duplicates too. |
 | `corrupt_row_is_answered_as_a_balance.py` | A function has moved to `memory_kit.py`. |
+| The rig of `crates/ledger/tests/ledger/file_clients.rs` | Its blocks attest rules, and its notices have evidence, so that they are recorded. |

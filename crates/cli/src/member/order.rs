@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 
 use kestrel_client::{Error, Freshness, Since};
-use kestrel_types::{Admin, MemberId, Operation, Outcome, Place, Request, Role};
+use kestrel_types::{Admin, MemberId, Operation, Outcome, Place, Refusal, Request, Role};
 
 use super::{
     attempt::{SINCE_HELP, parse_since},
@@ -212,10 +212,54 @@ async fn submit(
             }
         }
     }
-    let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
     for (request, decision) in requests.iter().zip(result.iter().flatten()) {
         session.remember(&request.operation, *decision).await;
     }
-    let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
-    report(nth, result.map(|all| all[nth]), earlier)
+    let outcomes = Vec::from_iter(result.iter().flatten().map(|it| it.outcome));
+    let (nth, note) = decisive(&outcomes);
+    report(nth, result.map(|all| all[nth]), earlier.or(note.map(|it| ("note", it))))
+}
+
+/// The place of the command whose outcome stands for the order's, and what else became of an order that has failed.
+///
+/// A retirement that was needless does not stop an order under rules 5, and so counts only if all were.
+fn decisive(outcomes: &[Outcome]) -> (usize, Option<String>) {
+    let needless = Outcome::Refused(Refusal::AlreadyRetired);
+    let stopped = Outcome::Refused(Refusal::OrderStopped);
+    let Some(failed) = outcomes.iter().position(|it| ![Outcome::Settled, needless].contains(it))
+    else {
+        return (outcomes.iter().position(|it| *it == Outcome::Settled).unwrap_or(0), None);
+    };
+    let nth = failed - usize::from(outcomes[..=failed].ends_with(&[needless, stopped]));
+    let (all, later) = (outcomes.len(), outcomes.len() - nth - 1);
+    let note = format!(
+        "that is command {} of {all}. The {nth} before it stand, and the {later} after it were stopped",
+        nth + 1
+    );
+    (nth, (all > 1).then_some(note))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_is_reported_by_the_command_that_stopped_it() {
+        let [needless, stopped, other] =
+            [Refusal::AlreadyRetired, Refusal::OrderStopped, Refusal::UnknownMember]
+                .map(Outcome::Refused);
+        let settled = Outcome::Settled;
+        for (outcomes, nth, has_note) in [
+            (&[settled, settled][..], 0, false),
+            (&[needless, settled, needless], 1, false),
+            (&[needless, needless], 0, false),
+            (&[needless, stopped], 0, true),
+            (&[needless, other, stopped], 1, true),
+            (&[settled, stopped], 1, true),
+            (&[other], 0, false),
+        ] {
+            let (found, note) = decisive(outcomes);
+            assert_eq!((found, note.is_some()), (nth, has_note), "{outcomes:?}");
+        }
+    }
 }

@@ -8,7 +8,7 @@
 
 use kestrel_types::{
     Batch, Effect, Identified, MemberId, Operation, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId,
-    Request, RulesVersion, Subject,
+    Request, RulesVersion, Subject, UNCLAIMING_CLIENT,
 };
 
 use super::Rules;
@@ -39,7 +39,9 @@ impl Rules<'_> {
             self.is_id_taken(key)
         };
         if is_taken
-            || self.second_id(batch, at).is_some_and(|it| self.is_second_id_taken(request, key, it))
+            || self
+                .second_id(batch, at)
+                .is_some_and(|it| self.is_second_id_taken(batch, request, key, it))
             || batch.annex.repeats.contains(&(at as u16))
             || request.number().is_some_and(|seq| self.is_used(batch.client, seq))
         {
@@ -79,8 +81,18 @@ impl Rules<'_> {
             range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
         self.remember_id(if operation.is_issue() { key } else { self.key_of_payment(key) });
+        // The mark comes before a claim's pair, so that it is forgotten first.
+        let is_marked = self.version >= RulesVersion::V5
+            && Subject::is_sequel(operation)
+            && batch.client.member != MemberId::OPERATOR;
+        if is_marked {
+            self.remember_once((key.0, payment.id.mark()));
+        }
         if let Some(second) = self.second_id(batch, at) {
-            self.remember_second_id((key.0, second));
+            self.remember_once((key.0, second));
+            if is_marked && Subject::claimed_for(operation).is_none() {
+                self.remember_once((key.0, second.mark()));
+            }
         }
         Ok(())
     }
@@ -97,15 +109,28 @@ impl Rules<'_> {
     }
 
     /// A claim that was made for this very request is no obstacle to it.
+    ///
+    /// One from before rules 5 has left no pair to show that. So a return or a notice, unless its sender makes no claims,
+    /// goes only by ids that have a mark. Its gateway has searched the history for the older ones.
     #[cold]
-    fn is_second_id_taken(&self, request: &Request, (payer, own): IdKey, id: PaymentId) -> bool {
-        let is_ceded = Subject::claimed_for(&request.operation).is_none()
-            && self.remembers_id((payer, id.paired_with(own)));
-        self.is_id_taken((payer, id)) && !is_ceded
+    fn is_second_id_taken(
+        &self,
+        batch: &Batch,
+        request: &Request,
+        (payer, own): IdKey,
+        id: PaymentId,
+    ) -> bool {
+        if Subject::claimed_for(&request.operation).is_some() {
+            return self.is_id_taken((payer, id));
+        }
+        let needs_mark =
+            Subject::is_sequel(&request.operation) && batch.client.number != UNCLAIMING_CLIENT;
+        self.is_id_taken((payer, if needs_mark { id.mark() } else { id }))
+            && !self.remembers_id((payer, id.paired_with(own)))
     }
 
     #[cold]
-    fn remember_second_id(&mut self, key: IdKey) {
+    fn remember_once(&mut self, key: IdKey) {
         if !self.remembers_id(key) {
             self.remember_id(key);
         }

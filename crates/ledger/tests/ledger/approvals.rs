@@ -176,3 +176,14 @@ fn no_limit_binds_the_operators_whole_authority_or_older_rules() {
         assert_eq!(desk.send(key, &[], &[freeze()]), refused(Refusal::UnknownAccount));
     }
 }
+
+#[test]
+fn a_needless_retirement_stops_no_order_under_rules_5() {
+    for (rules, effect) in
+        [(RulesVersion::V5, SETTLED), (RulesVersion::V4, refused(Refusal::OrderStopped))]
+    {
+        let mut desk = Desk::new(rules, 2);
+        assert_eq!(desk.send(FULL, &APPROVERS, &[retire(1, 5, 9)]), SETTLED);
+        assert_eq!(desk.send(FULL, &APPROVERS, &[retire(1, 5, 9), retire(1, 11, 20)]), effect);
+    }
+}

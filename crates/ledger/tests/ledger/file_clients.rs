@@ -1,7 +1,7 @@
 //! The clients of a member's files. The model executes every block too.
 
 use kestrel_ledger::{Genesis, GenesisMember, Ledger};
-use kestrel_model::{Model, block};
+use kestrel_model::{Model, attested_block};
 use kestrel_types::*;
 
 const BANK: MemberId = MemberId(1);
@@ -20,15 +20,19 @@ impl Checked {
     }
 
     fn send(&mut self, member: MemberId, number: u64, seq: u64, operation: Operation) -> Effect {
+        let found = Evidence::Found(Original { amount: Amount(1), date: Timestamp(0) });
+        let originals = operation.earlier_payment().map(|_| (0, found)).into_iter().collect();
         let batch = Batch {
             client: ClientId { member, number },
             key: KeyId(0),
             timeline: TimelineId::FIRST,
             requests: vec![Request { seq: Seq(seq), operation }],
-            annex: Annex::default(),
+            annex: Annex { originals, ..Annex::default() },
         };
         let height = self.0.tip().height.next();
-        let executed = self.0.execute(&[block(height, Timestamp(0), &[batch])]).remove(0);
+        let support = Support(vec![Some(RulesSet::KNOWN)]);
+        let executed =
+            self.0.execute(&[attested_block(height, Timestamp(0), &support, &[batch])]).remove(0);
         self.0.finalize(height);
         self.1.check(&executed);
         executed.effects[0]
@@ -140,5 +144,37 @@ fn under_rules_5_a_notice_with_no_claims_uses_up_the_id_that_a_connector_claims(
         assert_eq!(ledger.send(BANK, 0, 0, claim(own)), NEW);
         let effect = ledger.send(BANK, 0, 0, Operation::from(notice).with_id(hash));
         assert_eq!(effect == Effect::Duplicate, is_duplicate, "{effect:?}");
+    }
+}
+
+#[test]
+fn a_claim_from_before_rules_5_does_not_bar_its_own_notice() {
+    let (hash, payment_id) = (PaymentId::from_name("A"), PaymentId::from_name("paid"));
+    let (kind, to) = (NoticeKind::Recall, MemberId(2));
+    let subject = Subject::Notice(kind, payment_id);
+    let notice = Operation::from(Notice { to, payer: BANK, payment_id, kind, reason: None });
+    for (client, is_duplicate) in [(0, false), (UNCLAIMING_CLIENT, true)] {
+        let mut ledger = Checked::under(RulesVersion::V4);
+        let claim = subject.claim(hash).with_id(subject.alias_of_hash("A"));
+        assert_eq!(ledger.send(BANK, 0, 0, claim), NEW);
+        let activate = Admin::ActivateRules { rules: RulesVersion::V5, without: [].into() };
+        let activated = ledger.send(MemberId::OPERATOR, 1, 1, Operation::Admin(activate.into()));
+        assert_eq!(activated, Effect::Recorded(Outcome::Settled));
+        let effect = ledger.send(BANK, client, 0, notice.clone().with_id(hash));
+        assert_eq!(effect == Effect::Duplicate, is_duplicate, "{effect:?}");
+    }
+}
+
+#[test]
+fn under_rules_5_a_notice_and_its_twin_under_the_common_id_bar_each_other() {
+    let (own, payment_id) = (PaymentId::from_name("A"), PaymentId::from_name("paid"));
+    let (kind, to) = (NoticeKind::Recall, MemberId::OPERATOR);
+    let notice = Operation::from(Notice { to, payer: BANK, payment_id, kind, reason: None });
+    let common = Subject::Notice(kind, payment_id).message_id(&own.to_string());
+    for ways in [[(0, own), (FILE_CLIENT, common)], [(FILE_CLIENT, common), (0, own)]] {
+        let mut ledger = Checked::under(RulesVersion::V5);
+        let effects =
+            ways.map(|(client, id)| ledger.send(BANK, client, 0, notice.clone().with_id(id)));
+        assert_eq!(effects, [Effect::Recorded(Outcome::Settled), Effect::Duplicate]);
     }
 }
