@@ -12,10 +12,10 @@ The return's claim had taken its second id under rules 4, which write no pair to
 
 ## Fix
 
-Under rules 5, each id that a return, a notice or a claim for one takes gets a mark, which is one more row of the table. A return or a notice is barred only by a marked id. The gateway's search of the history covers the older ones.
+Under rules 5, each id that a return, a notice or a claim for one takes gets a mark if it could be another way's second id, which is one more row of the table. A return or a notice is barred only by a marked id. The gateway's search of the history covers the older ones.
 Release 0.4.0's connector makes no claims, so any id still bars it.
 
-The marks take a library's return from about ten rows of the table to about sixteen. A payment takes none. A rival from before rules 5 that is also past retention no longer bars a return that makes no claims, as under rules 4.
+The marks take a library's return from about nine rows of the table to about thirteen. A payment takes none, and neither does a return under a UUID with no claims. A rival from before rules 5 that is also past retention no longer bars a return that makes no claims, as under rules 4.
 
 ## What was tried or ruled out
 

@@ -81,16 +81,20 @@ impl Rules<'_> {
             range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
         self.remember_id(if operation.is_issue() { key } else { self.key_of_payment(key) });
-        // The mark comes before a claim's pair, so that it is forgotten first.
+        // Another way's second id is a hash. The mark comes before a claim's pair, so that it is forgotten first.
         let is_marked = self.version >= RulesVersion::V5
             && Subject::is_sequel(operation)
             && batch.client.member != MemberId::OPERATOR;
-        if is_marked {
+        if is_marked && payment.id.is_from_name() {
             self.remember_once((key.0, payment.id.mark()));
         }
         if let Some(second) = self.second_id(batch, at) {
             self.remember_once((key.0, second));
-            if is_marked && Subject::claimed_for(operation).is_none() {
+            // Any other sender's second id follows from its own, which bars the same senders.
+            if is_marked
+                && batch.client.number == UNCLAIMING_CLIENT
+                && Subject::claimed_for(operation).is_none()
+            {
                 self.remember_once((key.0, second.mark()));
             }
         }

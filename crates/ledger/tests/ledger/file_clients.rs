@@ -178,3 +178,19 @@ fn under_rules_5_a_notice_and_its_twin_under_the_common_id_bar_each_other() {
         assert_eq!(effects, [Effect::Recorded(Outcome::Settled), Effect::Duplicate]);
     }
 }
+
+#[test]
+fn under_rules_5_a_recall_of_release_0_4_0_and_one_under_the_hash_of_its_text_bar_each_other() {
+    let (kind, payment_id) = (NoticeKind::Recall, PaymentId::from_name("paid"));
+    let notice = Notice { to: MemberId::OPERATOR, payer: BANK, payment_id, kind, reason: None };
+    let details = Details::new(&br#"{"$iso20022":1,"CxlId":"A"}"#[..]).unwrap();
+    let message = Operation::from(notice).with_details(details);
+    let message =
+        (UNCLAIMING_CLIENT, message.with_id(Subject::Notice(kind, payment_id).message_id("A")));
+    let bare = (0, Operation::from(notice).with_id(PaymentId::from_name("A")));
+    for ways in [[&message, &bare], [&bare, &message]] {
+        let mut ledger = Checked::under(RulesVersion::V5);
+        let effects = ways.map(|(client, it)| ledger.send(BANK, *client, 0, it.clone()));
+        assert_eq!(effects, [Effect::Recorded(Outcome::Settled), Effect::Duplicate]);
+    }
+}
