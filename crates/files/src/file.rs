@@ -282,6 +282,14 @@ impl Item {
         }
     }
 
+    /// Whether it is a payment whose sender gives the hash of a text as its UUID. It then has no alias to claim.
+    pub(crate) fn has_bare_hash(&self) -> bool {
+        matches!(self.action, Action::Pay { .. })
+            && self.id.is_from_name()
+            && !self.origin.source.is_made()
+            && self.origin.aliases.claimed.is_empty()
+    }
+
     /// With the aliases that it has under this name.
     pub(crate) fn named(mut self, subject: Subject, name: &str) -> Self {
         self.origin.aliases = Aliases::of(subject, Some(name), self.id);

@@ -10,6 +10,10 @@ pub const FILE_CLIENT: u64 = (1 << 53) - 4;
 /// Marks those of release 0.4.0, which [claims no alias](crate::Unclaimed).
 pub const UNCLAIMING_CLIENT: u64 = (1 << 53) - 3;
 
+/// Marks a payment under a bare hash that a file has, or that states its currency. Under its usual client the gateway
+/// would take it for [one that has made its claims, or for an earlier release's row](crate::Way).
+pub const HASH_CLIENT: u64 = (1 << 53) - 6;
+
 /// Has a number for each file that was sent late. From rules 5 on a retirement passes over it, since no such file could be
 /// sent without it.
 pub const LATE_CLIENT: u64 = (1 << 53) - 2;

@@ -36,6 +36,7 @@ Results = list[Decision | errors.KestrelError]
 # A call with more aliases does not read each of its own ids first.
 SHORT_CALL_MAX = 32
 CLAIMS_PER_BATCH = 1024
+HASH_CLIENT = 2**53 - 6
 PAYMENT = "transaction\0"
 UUID = re.compile(r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
 
@@ -65,6 +66,12 @@ def is_claim(recorded: Recorded) -> bool:
     if not isinstance(it, Transfer) or (it.payer, it.amount) != (0, 0):
         return False
     return it.reference.startswith(("alias ", "uetr "))
+
+
+def client_of(payments: Payments) -> int:
+    """Under client 0, a hash that states its currency would pass for an earlier release's row."""
+    stated = (id for id, operation in payments if isinstance(operation, InCurrency))
+    return HASH_CLIENT if any(uuid.UUID(str(id)).version == 8 for id in stated) else 0
 
 
 def barred(

@@ -240,7 +240,10 @@ class Client(Reports):
     ) -> aliases.Results:
         def send(which: Iterable[int], named: Since) -> list[Decision | errors.KestrelError]:
             wire = [model.wire_payment(*payments[at]) for at in which]
-            return self._send(0, wire, timeline, since=named.token, since_time_us=named.time_us)
+            number = aliases.client_of(payments)
+            return self._send(
+                number, wire, timeline, since=named.token, since_time_us=named.time_us
+            )
 
         if not isinstance(since, datetime):
             return send(range(len(payments)), Since(since))

@@ -2,13 +2,14 @@
 
 use std::{
     cell::Cell,
+    collections::HashSet,
     future::ready,
     time::{Duration, Instant},
 };
 
 use futures_util::{FutureExt, StreamExt, stream};
 use kestrel_client::{Decision, Error, Freshness, Obstacle};
-use kestrel_types::{BATCH_REQUESTS_MAX, FILE_CLIENT, Operation, Seq};
+use kestrel_types::{BATCH_REQUESTS_MAX, FILE_CLIENT, HASH_CLIENT, Operation, PaymentId, Seq};
 
 use super::Run;
 
@@ -57,6 +58,8 @@ impl Run<'_> {
         operations: &[Operation],
         progress: impl Fn(usize),
     ) -> Vec<Answer> {
+        let hashes =
+            self.file.items.iter().filter(|it| it.has_bare_hash()).map(|it| it.id).collect();
         let mut answers = vec![None; operations.len()];
         let (mut window, mut answered) = (IN_FLIGHT_MAX, 0);
         let mut answered_at = Instant::now();
@@ -70,7 +73,9 @@ impl Run<'_> {
             waiting.truncate(count);
             let mut sent = stream::iter(waiting)
                 .take_while(|_| ready(!has_failed.get()))
-                .map(|at| self.submit_one(operations[at].clone()).map(move |answer| (at, answer)))
+                .map(|at| {
+                    self.submit_one(operations[at].clone(), &hashes).map(move |answer| (at, answer))
+                })
                 .buffered(window);
             while let Some((at, answer)) = sent.next().await {
                 match answer {
@@ -121,12 +126,19 @@ impl Run<'_> {
         Duration::from_secs(2 * BATCH_REQUESTS_MAX as u64).checked_div(rate).unwrap_or_default()
     }
 
-    fn submit_one(&self, operation: Operation) -> impl Future<Output = Answer> + use<> {
+    fn submit_one(
+        &self,
+        operation: Operation,
+        hashes: &HashSet<PaymentId>,
+    ) -> impl Future<Output = Answer> + use<> {
         let Self { client, timeline, since, .. } = *self;
         match operation {
-            Operation::Identified(payment) => client
-                .pay_from(FILE_CLIENT, timeline, since, payment.id, payment.operation)
-                .left_future(),
+            Operation::Identified(payment) => {
+                let number = if hashes.contains(&payment.id) { HASH_CLIENT } else { FILE_CLIENT };
+                client
+                    .pay_from(number, timeline, since, payment.id, payment.operation)
+                    .left_future()
+            }
             answer => client.submit_in(timeline, 0, Seq(0), answer).right_future(),
         }
     }

@@ -121,3 +121,31 @@ fn a_hash_is_refused_if_its_rival_may_be_among_the_marks_that_had_no_room() {
         );
     }
 }
+
+#[test]
+fn a_row_of_an_earlier_release_is_not_refused_for_lack_of_room() {
+    let history = history_of_texts(&SimDisk::new());
+    let (reader, readings) = (history.reader(), &mut Readings::with_room_for(1024));
+    let batch = batch(1, UNCLAIMING_CLIENT, [transfer().with_id(PaymentId::from_name("row"))]);
+    let it = Unclaimed::of(batch.client, &batch.requests[0]).unwrap();
+    let not_before = NotBefore { since: Height(0), time: Timestamp(0), original: Timestamp(0) };
+    let mut turn = || reader.finder().find_rival((&reader, readings), &it, not_before, 0).unwrap();
+    assert_eq!((0..2 * BLOCKS).map(|_| turn()).find(|it| *it != Rival::Pending), Some(Rival::None));
+}
+
+#[test]
+fn a_gateway_with_a_gap_takes_a_hash_only_if_its_since_is_above_that() {
+    let whole = history_of_texts(&SimDisk::new()).reader();
+    let mut history = History::open(SimDisk::new(), HistoryOptions::default()).unwrap();
+    history.skip_to(whole.header(Height(BLOCKS)).unwrap());
+    let (reader, batch) = (history.reader(), by_hash("1-0"));
+    let it = Unclaimed::of(batch.client, &batch.requests[0]).unwrap();
+    for (since, is_clear) in [(0, false), (BLOCKS - 1, false), (BLOCKS, true)] {
+        let not_before =
+            NotBefore { since: Height(since), time: Timestamp(0), original: Timestamp(0) };
+        assert_eq!(reader.has_no_old_files(MemberId(1), not_before), is_clear);
+        let readings = &mut Readings::default();
+        let rival = reader.finder().find_rival((&reader, readings), &it, not_before, usize::MAX);
+        assert_eq!(rival.ok(), is_clear.then_some(Rival::None));
+    }
+}

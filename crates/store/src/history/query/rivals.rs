@@ -9,7 +9,7 @@ use std::{
     cell::Cell,
     collections::BTreeMap,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
 };
 
 use hashbrown::{HashMap, HashSet};
@@ -17,6 +17,7 @@ use kestrel_types::{
     AccountId, Amount, Executed, Height, MemberId, Outcome, PaymentId, Place, RulesVersion,
     Subject, TimelineId, Timestamp, Transfer, Unclaimed, Way,
 };
+use rangemap::RangeInclusiveSet;
 
 use super::{
     cache::{Decoded, Recorded},
@@ -67,32 +68,40 @@ pub struct NotBefore {
 /// What the history's writer and its readings share, so that most hashes need no search.
 #[derive(Default)]
 pub(in crate::history) struct OldFiles {
-    /// The newest height when the history was opened.
-    pub(in crate::history) opened_at: Option<Height>,
-    /// The highest block with such a request that has been indexed since then, for each member.
+    /// The heights that have been indexed since the history was opened.
+    seen: RangeInclusiveSet<u64>,
+    /// The highest of those with such a request, for each member.
     last: HashMap<MemberId, Height>,
-    /// For some members, the height from which on no block has left a mark.
-    quiet_from: HashMap<MemberId, Height>,
+    /// For some members, heights at which a reading has found nothing to mark.
+    quiet: HashMap<MemberId, Range<Height>>,
     /// The members that have given this gateway such a request, which may not be in the history yet.
     expected: HashSet<MemberId>,
 }
 
 impl OldFiles {
     /// Takes note of a block before readers can see it.
-    pub(in crate::history) fn note(&mut self, member: MemberId, height: Height) {
-        let last = self.last.entry(member).or_default();
-        *last = height.max(*last);
-        self.quiet_from.remove(&member);
+    pub(in crate::history) fn note(&mut self, block: &Executed) {
+        let height = block.header.height;
+        self.seen.insert(height.0..=height.0);
+        for member in senders_of_old_files(block) {
+            let last = self.last.entry(member).or_default();
+            *last = height.max(*last);
+            self.quiet.remove(&member);
+        }
     }
 
-    /// The height from which on the member has no such request, if the blocks since the opening show one.
-    fn none_from(&self, member: MemberId) -> Option<Height> {
-        Some(self.opened_at?.max(self.last.get(&member).copied().unwrap_or_default()).next())
+    /// A height from which on the member has no such request, up to the `newest` block. No gap lies above it.
+    fn none_from(&self, member: MemberId, newest: Height) -> Height {
+        let seen_from = self.seen.get(&newest.0).map_or(newest.next(), |it| Height(*it.start()));
+        self.last.get(&member).map_or(seen_from, |last| seen_from.max(last.next()))
     }
 
-    fn quiet_from(&self, member: MemberId) -> Option<Height> {
-        let known = self.quiet_from.get(&member).copied().into_iter().chain(self.none_from(member));
-        known.min().filter(|_| !self.expected.contains(&member))
+    /// Likewise, from which on no block would leave a mark.
+    fn quiet_from(&self, member: MemberId, newest: Height) -> Option<Height> {
+        let none_from = self.none_from(member, newest);
+        let read = self.quiet.get(&member).filter(|it| it.end >= none_from);
+        let from = read.map_or(none_from, |it| it.start.min(none_from));
+        (!self.expected.contains(&member)).then_some(from)
     }
 }
 
@@ -276,7 +285,8 @@ impl Readings {
 impl<D: Disk> HistoryReader<D> {
     /// Whether memory shows that no bare hash of this member's has a rival. It never waits for the disk.
     pub fn has_no_old_files(&self, member: MemberId, not_before: NotBefore) -> bool {
-        let quiet_from = self.shared.old_files.read().quiet_from(member);
+        let newest = self.newest();
+        let quiet_from = self.shared.old_files.read().quiet_from(member, newest);
         quiet_from.is_some_and(|from| from <= self.first_to_read(self.height_before(not_before)))
     }
 
@@ -291,7 +301,7 @@ impl<D: Disk> HistoryReader<D> {
     pub fn skip_to_old_files(&self, member: MemberId, from: Height, last: Height) -> Height {
         if from > last {
             return from;
-        } else if self.shared.old_files.read().none_from(member).is_some_and(|it| it <= from) {
+        } else if self.shared.old_files.read().none_from(member, last) <= from {
             return last.next();
         } else if !self.header(from).is_ok_and(|it| it.rules >= RulesVersion::V5) {
             return from;
@@ -388,7 +398,11 @@ impl<D: Disk> Finder<'_, D> {
                 || like.iter().any(|key| marks.get(key).is_some_and(is_later))
             {
                 Rival::Found
-            } else if dropped_below.previous() > since && *dropped_below > history.oldest() {
+            } else if it.way == Way::Plain
+                && dropped_below.previous() > since
+                && *dropped_below > history.oldest()
+            {
+                // An earlier release's files name no later `since`, so this would stop all of them.
                 Rival::TooMany
             } else {
                 Rival::None
@@ -473,10 +487,9 @@ impl<D: Disk> Finder<'_, D> {
         readings.marks += reading.marks.len();
         if side == Side::Messages && reading.was_current && reading.marks.is_empty() {
             let mut shared = history.shared.old_files.write();
-            if shared.last.get(&member).is_none_or(|last| *last < reading.next) {
-                let from = shared.quiet_from.entry(member).or_insert(reading.from);
-                *from = reading.from.min(*from);
-            }
+            let known = shared.quiet.get(&member).filter(|it| it.end >= reading.from);
+            let start = known.map_or(reading.from, |it| it.start.min(reading.from));
+            shared.quiet.insert(member, start..reading.next);
         }
         readings.trim();
         read.map(|()| Some(&readings.all[&key]).filter(|it| it.was_current))
@@ -491,8 +504,8 @@ impl<D: Disk> Finder<'_, D> {
         newest: Height,
         cost_max: usize,
     ) -> Result<(), Unavailable> {
-        let none_from = history.shared.old_files.read().none_from(member);
-        let none_from = none_from.filter(|_| side == Side::Messages);
+        let none_from = history.shared.old_files.read().none_from(member, newest);
+        let none_from = Some(none_from).filter(|_| side == Side::Messages);
         loop {
             let from = reading.next.max(history.first_to_read(Height(0)));
             if none_from.is_some_and(|it| it <= from) {
