@@ -11,6 +11,7 @@ import shutil
 import time
 import uuid
 
+from desk import PATIENT
 from files_kit import CONTROL, Office, program_of, verdict
 from hub_kit import Hub, eventually, payment
 from kestrel import Transfer, payment_id_of
@@ -32,7 +33,8 @@ hub = Hub(office, 1, program_of("0.4.0"))
 for nth in range(3):
     assert hub.sent(payment("transfer", f"T-{nth}", "7.00", 101, 201))["status"] == "settled"
 hub.kill()
-office.upgrade(5)
+# A voter that is late has yet to say that it supports them.
+assert eventually(lambda: office.attempt(f"rules activate 5 {PATIENT}") and office.ask("rules show")["rules"] == 5)
 fill(60)
 office.raise_floor(first)  # With the first blocks gone, a rebuild begins with a snapshot of the present.
 time.sleep(5)

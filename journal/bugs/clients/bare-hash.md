@@ -25,7 +25,7 @@ An independent test of that fix found four faults:
 
 ## Cost
 
-- The first hash of a member after a gateway's start waits for a reading of that member's history since `since`. From before rules 5 that is every block that concerns it. With 300,000 payments of 0.4.0's connector (47 MB) the first command took 0.96 s, and later ones 0.02 s, as with a UUID. That is one run on a busy machine, and no larger ledger was tried.
+- The first hash of a member after a gateway's start waits for a reading of that member's history since `since`. From before rules 5 that is every block that concerns it. With 300,000 payments of 0.4.0's connector (47 MB) the first command took 0.96 s, and later ones 0.02 s, as with a UUID. That is one run on a busy machine. With 1.1 million payments without details, and their claims, the first file of 0.4.0's took 11 s.
 - A return or a recall takes up to five more lookups at its gateway, and one more row of the ledger's table. So does each claim take a row. A library's return under a text takes one more trip.
 - An equal instalment beside an earlier release's payment without details is a conflict, until it has a later `since`, a UUID or its text.
 
