@@ -38,6 +38,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [CI checks no advisories](security/advisories-need-the-internet.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
+| [The members' default limits can add up to more than a replica's memory](security/default-limits-add-up.md) | open |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
@@ -696,10 +697,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook cannot suspend a member while the date is in doubt](rules/logbooks-setting-waits-for-the-date.md) | fixed |
 | [K4: A credit was settled and withdrawn too, in a currency with no model](rules/no-model-pays-twice.md) | fixed |
 | [The operator's feed asked it to pay out its own settlement](rules/operator-is-asked-to-pay-its-own-settlement.md) | fixed |
+| [An order to retire clients stops at a span that is retired](rules/order-stops-at-a-retired-span.md) | fixed |
 | [A credit that rules 4 left in a second account is spent](rules/paid-out-credit-in-a-second-account.md) | fixed |
 | [A prefunded close freed no cap beside an unlimited overdraft](rules/prefunded-close-needs-room.md) | fixed |
 | [The remedy for a currency with no model invited a second payout](rules/remedy-invites-a-second-payout.md) | fixed |
 | [A credit that backed a reservation was paid out](rules/reserved-credit-is-paid-out.md) | fixed |
+| [A return that meets the activation of rules 5 is barred by its own claim](rules/return-meets-the-activation.md) | fixed |
 
 ## Security
 
@@ -730,6 +733,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | partly fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
+| [The members' default limits can add up to more than a replica's memory](security/default-limits-add-up.md) | open |
 | [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
 | [A gateway that lagged denied the retry of a settled payment](security/lagging-gateway-denies-a-payment.md) | fixed |
