@@ -94,7 +94,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Three new scenarios of stragglers were changed after they failed](scenarios-of-stragglers.md).
 - [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
-- [The second reading of the tests that changed after `2d5012a28`](second-reading-of-the-last-open-bugs.md). No limit, seed or workload of a test that passed was loosened. A few claims are narrower. Ten tests could have failed on a starved machine, and were repaired.
+- [The second reading of the tests that changed after `2d5012a28`](second-reading-of-the-last-open-bugs.md). No limit, seed or workload of a test that passed was loosened. A few claims are narrower. Twelve tests could have failed on a starved machine, and one at half the hours of the day. They were repaired.
 - [Fault seed 10809 is expected to fail](seed-10809.md).
 - [The seeds that are known to fail, under rules 5](seeds-under-rules-5.md).
 - [Tests changed for settlement and expiries under rules 5](settlement-under-rules-5.md).
