@@ -354,7 +354,7 @@ impl LedgerClock {
             date_min: self.date_to_report(clock),
             is_first_hand: self.is_first_hand,
             stamp_age_us: if counts { micros(self.stamp_age.at(clock.raw)) } else { 0 },
-            limit: self.steps.report(clock.raw),
+            limit: self.steps.report(self.counted(clock.raw), clock.raw),
         }
     }
 
@@ -480,6 +480,11 @@ impl LedgerClock {
         }
     }
 
+    /// The date by the log, and the time since its last stamp.
+    fn counted(&self, now: Duration) -> Duration {
+        since_epoch(self.stamp.date) + self.stamp_age.at(now)
+    }
+
     /// Corrects the bound on the date by the wall clocks, if a majority of them agree.
     fn consult_walls(&mut self, now: Duration) {
         let agreed = self.walls.agreed(now);
@@ -491,7 +496,7 @@ impl LedgerClock {
             self.stamp_age.on_agreed(Interval { earliest, latest }, now);
         }
         let known = self.date_min.map(|bound| bound.at(now));
-        let counted = since_epoch(self.stamp.date) + self.stamp_age.at(now);
+        let counted = self.counted(now);
         let reached = counted.max(known.unwrap_or_default());
         self.steps.heed_peers(self.walls.voters(), reached, now);
         if since_epoch(self.state.confirmed_date).abs_diff(earliest) > DATE_JUMP_MAX {
@@ -499,7 +504,7 @@ impl LedgerClock {
                 return;
             }
             // Nothing tells such clocks from a long blackout, or from a pause of the machines that ran.
-            let date_max = self.steps.date_max(reached, now);
+            let date_max = self.steps.date_max(self.walls.voters(), reached, now);
             if earliest > date_max {
                 // Steps that add up are overruled as one jump would be.
                 let is_overruled = known.is_some_and(|known| earliest <= known + DATE_JUMP_MAX)

@@ -25,12 +25,15 @@ Each replica keeps the sum in the file `date-gain`, and tells its limit in its h
 A sum that outlives the process would also gather the raw clock's drift, and reach a day after some decades. So it shrinks by a thousandth of the time that passes.
 One peer's word is never taken, since a pause of its machine looks like a step to it.
 
+An independent test broke the first version. A process that had started in doubt told no limit, so a replica that had missed the first step heard too few, and followed the second.
+Such a process now counts from its log, and no peer takes that limit for its own, since the log may be old. And taking a limit is no longer the only guard: a replica follows a date only if a majority of the voters, itself included, tell no lower limit. Each majority includes one that followed the last step.
+
 A step while all replicas are down still looks like a longer blackout, and is not added.
 
 ## Test
 
-[`restart_lets_wrong_clocks_add_another_day`](../../../check/cases/restart_lets_wrong_clocks_add_another_day.py), `steps_add_up_across_restarts_absences_and_lost_disks` and `one_machines_pause_does_not_shorten_the_blackout_that_needs_no_operator`.
+[`restart_lets_wrong_clocks_add_another_day`](../../../check/cases/restart_lets_wrong_clocks_add_another_day.py), `restarts_in_doubt_let_an_absent_replica_add_a_day.py`, `a_majority_follows_no_step_that_one_of_it_knows_to_be_too_many`, `steps_add_up_across_restarts_absences_and_lost_disks` and `one_machines_pause_does_not_shorten_the_blackout_that_needs_no_operator`.
 
 ## Cost
 
-Wire version 7, in which such heartbeats are about 16 bytes longer. After steps, or after a pause of all machines, the blackout that needs no confirmation is shorter by their sum. A confirmation ends the count.
+Wire version 7, in which such heartbeats are about 16 bytes longer. After steps, or after a pause of all machines, the blackout that needs no confirmation is shorter by their sum. In a bare majority, the pause of one machine counts too. A confirmation ends the count.

@@ -1,7 +1,8 @@
 //! Adds up the steps of the wall clocks, so that many small ones carry the date no further than one jump may.
 //!
 //! One replica that had forgotten the sum would follow another step, and the others would follow its date. So each
-//! keeps the sum on its disk. One that was down during a step, or has lost its disk, takes its peers' limit.
+//! keeps the sum on its disk, and follows no date unless a majority allows it. One that was down during a step, or has
+//! lost its disk, takes its peers' limit.
 
 use std::time::Duration;
 
@@ -30,8 +31,8 @@ pub(super) struct Steps {
     saved: DateGain,
     /// The latest date that needed no confirmation when this process last followed the clocks, and when that was.
     limit: Option<(Duration, Duration)>,
-    /// The same by each peer's last report, and when that arrived.
-    peers: ReplicaMap<(DateLimit, Duration)>,
+    /// The limit in each peer's last report, and when that arrived.
+    peers: ReplicaMap<(Option<DateLimit>, Duration)>,
 }
 
 impl Steps {
@@ -48,38 +49,61 @@ impl Steps {
     }
 
     pub(super) fn hear(&mut self, from: ReplicaId, limit: Option<DateLimit>, now: Duration) {
-        match limit {
-            Some(limit) => self.peers.insert(from, (limit, now)),
-            None => _ = self.peers.remove(from),
-        }
+        self.peers.insert(from, (limit, now));
     }
 
-    /// Takes the limit of enough peers to make a majority with this replica, unless the date has `reached` more.
-    /// One is never enough, since a pause of its machine looks like a step to it.
+    /// The limit of each voter that has reported lately, with its confirmation. One that the date has `reached`
+    /// already counts as none, since others have decided.
+    fn peers_limits(
+        &self,
+        voters: ReplicaSet,
+        reached: Duration,
+        now: Duration,
+    ) -> impl Iterator<Item = Option<(Option<Timestamp>, Duration)>> {
+        let peers = self.peers.iter();
+        let recent =
+            peers.filter(move |(id, (_, at))| voters.contains(*id) && now <= *at + READING_AGE_MAX);
+        recent.map(move |(_, (limit, at))| {
+            let limit =
+                limit.map(|it| (it.confirmed, since_epoch(it.date_max) + now.saturating_sub(*at)));
+            limit.filter(|(_, date_max)| reached <= *date_max + EXCESS_MAX)
+        })
+    }
+
+    /// Takes the limit of enough peers to make a majority with this replica. One is never enough, since a pause
+    /// of its machine looks like a step to it.
     pub(super) fn heed_peers(&mut self, voters: ReplicaSet, reached: Duration, now: Duration) {
-        let counts = |id, (limit, at): &(DateLimit, Duration)| {
-            voters.contains(id)
-                && limit.confirmed == self.gain.confirmed
-                && now <= *at + READING_AGE_MAX
-        };
-        let recent = self.peers.iter().filter(|(id, it)| counts(*id, it));
-        let theirs = recent.map(|(_, (it, at))| since_epoch(it.date_max) + now.saturating_sub(*at));
-        let mut theirs = Vec::from_iter(theirs);
+        let theirs = self.peers_limits(voters, reached, now).flatten();
+        let theirs = theirs.filter(|(confirmed, _)| *confirmed == Some(self.gain.confirmed));
+        let mut theirs = Vec::from_iter(theirs.map(|(_, date_max)| date_max));
         theirs.sort_unstable();
         // A report is some time old, and replicas that kept taking each other's would add that up.
         let is_lower = |it: &&Duration| self.limit(now).is_none_or(|own| **it + GAIN_MIN < own);
-        let theirs = theirs.get(voters.quorum().max(3) - 2).filter(is_lower);
-        if let Some(limit) = theirs.filter(|it| reached <= **it + EXCESS_MAX) {
+        if let Some(limit) = theirs.get(voters.quorum().max(3) - 2).filter(is_lower) {
             self.limit = Some((*limit, now));
+        }
+        // It may follow no date for a long while, and must save and pass on that limit all the same.
+        if let Some(limit) = self.limit(now).filter(|it| reached <= *it) {
+            self.gain.sum = self.gain.sum.max((reached + DATE_JUMP_MAX).saturating_sub(limit));
         }
     }
 
-    /// The latest date that needs no confirmation. The log or a peer has `reached` some date already. If that
-    /// is beyond this process's own count, others have decided, and the count ends.
-    pub(super) fn date_max(&self, reached: Duration, now: Duration) -> Duration {
+    /// The latest date that needs no confirmation, by this replica and by a majority of the voters. The log or a peer
+    /// has `reached` some date already. If that is beyond this process's own count, others have decided, and the count ends.
+    pub(super) fn date_max(
+        &self,
+        voters: ReplicaSet,
+        reached: Duration,
+        now: Duration,
+    ) -> Duration {
         let limit = self.limit(now).unwrap_or(reached + self.allowance());
         let own = Some(limit).filter(|limit| reached <= *limit + EXCESS_MAX);
-        own.unwrap_or(Duration::MAX).min(reached + DATE_JUMP_MAX)
+        let theirs = self.peers_limits(voters, reached, now);
+        let all = theirs.map(|it| it.map_or(Duration::MAX, |(_, date_max)| date_max));
+        let mut all = Vec::from_iter(all.chain([Duration::MAX]));
+        all.sort_unstable();
+        let allowed = all.into_iter().nth_back(voters.quorum() - 1);
+        [own, allowed].into_iter().flatten().fold(reached + DATE_JUMP_MAX, Duration::min)
     }
 
     /// The replica goes by this date. The time for which it was down is no step.
@@ -93,10 +117,14 @@ impl Steps {
         (self.limit, self.gain.sum) = (Some((limit, now)), full.saturating_sub(limit));
     }
 
-    /// What the peers are told.
-    pub(super) fn report(&self, now: Duration) -> Option<DateLimit> {
-        let limit = self.limit(now).filter(|_| self.gain.sum >= GAIN_MIN)?;
-        Some(DateLimit { confirmed: self.gain.confirmed, date_max: timestamp(limit) })
+    /// What the peers are told. A process that has yet to follow a date counts from the one that its log has `reached`.
+    pub(super) fn report(&self, reached: Duration, now: Duration) -> Option<DateLimit> {
+        let limit = self.limit(now).unwrap_or(reached + self.allowance());
+        let limit = DateLimit {
+            confirmed: self.limit.map(|_| self.gain.confirmed),
+            date_max: timestamp(limit),
+        };
+        (self.gain.sum >= GAIN_MIN).then_some(limit)
     }
 
     /// Returns the sum if it is to be saved.

@@ -165,8 +165,52 @@ fn steps_add_up_across_restarts_absences_and_lost_disks() {
         cluster.confirm(since_epoch(cluster.clock(0).wall));
         assert!(cluster.status(0).is_known && is_right(cluster.cut(0) - hours * HOUR_MS));
         cluster.run(2);
-        assert!(cluster.clocks.iter().flatten().all(|it| it.steps.report(cluster.now).is_none()));
+        assert!(
+            cluster
+                .clocks
+                .iter()
+                .flatten()
+                .all(|it| it.steps.report(cluster.now, cluster.now).is_none())
+        );
     }
+}
+
+/// Only one of those that saw the first step is left, and it has restarted since the second.
+#[test]
+fn a_majority_follows_no_step_that_one_of_it_knows_to_be_too_many() {
+    for (voters, hours) in [(3, 23), (3, 40), (7, 23), (7, 40)] {
+        let (mut cluster, absent) = (Cluster::with_errors(&vec![0; voters]), voters / 2);
+        cluster.confirm(cluster.now - 3 * DAY);
+        cluster.stop(0..absent);
+        cluster.errors_ms.fill(20 * HOUR_MS);
+        cluster.run(2);
+        cluster.cut(absent);
+        cluster.errors_ms.fill(hours * HOUR_MS);
+        cluster.run(2);
+        cluster.cut(absent);
+        cluster.stop(absent..voters);
+        cluster.start(0..absent + 1);
+        cluster.run(3);
+        assert!(
+            (0..=absent).all(|id| cluster.status(id).is_known == (hours < 24)),
+            "{voters}, {hours}"
+        );
+    }
+}
+
+#[test]
+fn replicas_that_return_with_old_logs_add_nothing_to_the_sum_of_the_steps() {
+    let mut cluster = Cluster::new();
+    cluster.errors_ms.fill(HOUR_MS);
+    cluster.run(2);
+    cluster.cut(6);
+    cluster.stop(0..3);
+    cluster.run(7200);
+    cluster.start(0..3);
+    cluster.run(3);
+    cluster.errors_ms.fill(23 * HOUR_MS);
+    cluster.run(2);
+    assert!((0..7).all(|id| cluster.status(id).is_known));
 }
 
 #[test]
