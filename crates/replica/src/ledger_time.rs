@@ -117,6 +117,8 @@ pub(crate) struct LedgerClock {
     gaining: ReplicaSet,
     peak: Peak,
     steps: Steps,
+    /// Whether a peer says that this machine's raw clock has lost time.
+    pub(crate) is_accused: bool,
     /// When the ledger was created, by one machine's clock. That bounds its first date, and never sets it.
     pub(crate) created_at: Option<Timestamp>,
     hearsay: Hearsay,
@@ -149,6 +151,7 @@ impl LedgerClock {
             gaining: ReplicaSet::default(),
             peak: Peak::default(),
             steps: Steps::default(),
+            is_accused: false,
             created_at: None,
             hearsay: Hearsay::default(),
             bounds: Bounds::default(),
@@ -498,6 +501,9 @@ impl LedgerClock {
         let known = self.date_min.map(|bound| bound.at(now));
         let counted = self.counted(now);
         let reached = counted.max(known.unwrap_or_default());
+        if self.is_accused {
+            self.steps.on_lost_time();
+        }
         self.steps.heed_peers(self.walls.voters(), reached, now);
         if since_epoch(self.state.confirmed_date).abs_diff(earliest) > DATE_JUMP_MAX {
             if known.is_some_and(|known| self.overrules(known, earliest, now)) {

@@ -12,7 +12,7 @@ A replica added up the steps that it had followed only in memory. One that had f
 
 ## Fix
 
-Each replica keeps the sum in the file `date-gain`, and tells its limit in its heartbeats while the sum is over a minute. A replica takes the limit of enough peers to make a majority with it, and of at least two.
+Each replica keeps the sum in the file `date-gain`, and tells its limit in its heartbeats while the sum is over a minute. A replica takes the limit of peers that are a majority by themselves.
 
 | Option | Outcome |
 |---|---|
@@ -23,7 +23,8 @@ Each replica keeps the sum in the file `date-gain`, and tells its limit in its h
 | The disk and the peers | Chosen. |
 
 A sum that outlives the process would also gather the raw clock's drift, and reach a day after some decades. So it shrinks by a thousandth of the time that passes.
-One peer's word is never taken, since a pause of its machine looks like a step to it.
+A pause of a machine looks like a step to it. In the first version, two paused machines of five saved theirs, the others took it, and a later blackout of five hours needed a confirmation.
+So a replica counts no step while a peer accuses it of lost time, and a minority's limit is not taken.
 
 An independent test broke the first version. A process that had started in doubt told no limit, so a replica that had missed the first step heard too few, and followed the second.
 Such a process now counts from its log, and no peer takes that limit for its own, since the log may be old. And taking a limit is no longer the only guard: a replica follows a date only if a majority of the voters, itself included, tell no lower limit. Each majority includes one that followed the last step.
@@ -32,8 +33,9 @@ A step while all replicas are down still looks like a longer blackout, and is no
 
 ## Test
 
-[`restart_lets_wrong_clocks_add_another_day`](../../../check/cases/restart_lets_wrong_clocks_add_another_day.py), `restarts_in_doubt_let_an_absent_replica_add_a_day.py`, `a_majority_follows_no_step_that_one_of_it_knows_to_be_too_many`, `steps_add_up_across_restarts_absences_and_lost_disks` and `one_machines_pause_does_not_shorten_the_blackout_that_needs_no_operator`.
+[`restart_lets_wrong_clocks_add_another_day`](../../../check/cases/restart_lets_wrong_clocks_add_another_day.py), `restarts_in_doubt_let_an_absent_replica_add_a_day.py`, `restarted_replica_ignores_the_limit_of_a_confirmed_ledger.py`, `third_replica_follows_the_clocks_before_it_hears_two_limits.py`, `pauses_of_a_minority_shorten_the_blackout.py`,
+`machines_that_were_paused_do_not_take_that_for_a_step_of_the_clocks`, `a_majority_follows_no_step_that_one_of_it_knows_to_be_too_many`, `steps_add_up_across_restarts_absences_and_lost_disks` and `one_machines_pause_does_not_shorten_the_blackout_that_needs_no_operator`.
 
 ## Cost
 
-Wire version 7, in which such heartbeats are about 16 bytes longer. After steps, or after a pause of all machines, the blackout that needs no confirmation is shorter by their sum. In a bare majority, the pause of one machine counts too. A confirmation ends the count.
+Wire version 7, in which such heartbeats are about 16 bytes longer. After steps, or after a pause of most machines, the blackout that needs no confirmation is shorter by their sum. A confirmation ends the count.

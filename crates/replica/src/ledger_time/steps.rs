@@ -70,8 +70,12 @@ impl Steps {
         })
     }
 
-    /// Takes the limit of enough peers to make a majority with this replica. One is never enough, since a pause
-    /// of its machine looks like a step to it.
+    /// The raw clock may have stood still, which looks like a step. The count goes on from the next date that is followed.
+    pub(super) fn on_lost_time(&mut self) {
+        self.limit = None;
+    }
+
+    /// Takes the limit of peers that are a majority by themselves. Fewer may have been paused, or may lie.
     pub(super) fn heed_peers(&mut self, voters: ReplicaSet, reached: Duration, now: Duration) {
         let theirs = self.peers_limits(voters, reached, now).flatten();
         let theirs = theirs.filter(|(confirmed, _)| *confirmed == Some(self.gain.confirmed));
@@ -79,7 +83,7 @@ impl Steps {
         theirs.sort_unstable();
         // A report is some time old, and replicas that kept taking each other's would add that up.
         let is_lower = |it: &&Duration| self.limit(now).is_none_or(|own| **it + GAIN_MIN < own);
-        if let Some(limit) = theirs.get(voters.quorum().max(3) - 2).filter(is_lower) {
+        if let Some(limit) = theirs.get(voters.quorum() - 1).filter(is_lower) {
             self.limit = Some((*limit, now));
         }
         // It may follow no date for a long while, and must save and pass on that limit all the same.

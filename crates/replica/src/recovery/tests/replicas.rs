@@ -74,6 +74,7 @@ pub(super) struct Machine {
     fetches_hang: bool,
     /// What it has last saved beside its boot marker.
     pub(super) saved_clocks: Option<Box<(Clocks, Witnesses)>>,
+    pub(super) saved_gain: Option<DateGain>,
     /// What a thief does to each block before executing it.
     pub(super) alter: Option<Box<Alteration>>,
 }
@@ -113,6 +114,7 @@ impl Machine {
             halt,
             fetches_hang: false,
             saved_clocks: None,
+            saved_gain: None,
             alter,
         }
     }
@@ -180,6 +182,7 @@ impl Machine {
                     self.replica.handle(clock, Event::SnapshotFetched(None));
                 }
                 Command::Log(LogJob::SaveClocks(it)) => self.saved_clocks = Some(it),
+                Command::Log(LogJob::SaveDateGain(it)) => self.saved_gain = Some(it),
                 Command::Halt(reason) => self.halt = Some(reason),
                 _ => {}
             }

@@ -938,6 +938,20 @@ fn within_a_bare_majority_a_generation_counter_ends_the_doubt_that_one_clock_has
     }
 }
 
+#[test]
+fn machines_that_were_paused_do_not_take_that_for_a_step_of_the_clocks() {
+    for is_pause in [true, false] {
+        let mut cluster = Cluster::serving();
+        if is_pause {
+            cluster.pass(&ALL[..4], 7200 * SECOND);
+        } else {
+            cluster.wall_leads = [7200 * SECOND; 7];
+        }
+        cluster.run(ALL, 3 * SECOND);
+        assert!(cluster.machines.iter().all(|it| it.saved_gain.is_none() == is_pause));
+    }
+}
+
 /// Its peers have gone on to the next epoch, and answer its heartbeats with the handover alone.
 #[test]
 fn an_accused_voter_takes_a_handover_once_its_doubt_has_lasted_and_stays_accused() {
