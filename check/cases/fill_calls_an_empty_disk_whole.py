@@ -16,5 +16,6 @@ site.stop(0)
 if not IS_CONTROL:
     site.empty(0)
     site.data(0).mkdir()
-code, _ = site.attempt(f"archive fill --config {site.dir}/replica-0/replica.toml --from archive")
+code, said = site.attempt(f"archive fill --config {site.dir}/replica-0/replica.toml --from archive")
+assert code == 0 or ("holds no block" in said and not any(site.data(0).iterdir()))
 verdict(code == 0 and not any(site.data(0).glob("history-*.blocks")) and "a history with no block is called whole")

@@ -28,8 +28,8 @@ balance = site.balance(2)
 site.stop(0, 1, 2)
 site.empty(0, 1)
 # The later ones may still need its rows.
-sealed = snapshots()[0]
-sealed.rename(sealed.with_name(sealed.name.replace("-", "-layer-")))
+for older in (it for it in snapshots() if it.name <= later):
+    older.rename(older.with_name(older.name.replace("-", "-layer-")))
 site.start(0, 1, 2)
 
 recover = f"recover --dir {site.dir} --continue-from {site.offered_height()}"

@@ -24,4 +24,7 @@ for i in range(3):
 if not IS_CONTROL:
     shutil.move(site.data(7), "the-observers-machine")
 code, said = site.attempt("restore backup --dir new --replicas 1 --lost 0,1,2")
+if code and not IS_CONTROL:
+    assert "--lost 7" in said
+    site.run("restore backup --dir new --replicas 1 --lost 0,1,2,7")
 verdict(code == 0 and "restore gave up a payment that a listed observer holds")

@@ -7,6 +7,7 @@ With --control there are fifteen.
 
 import uuid
 
+from desk import PATIENT
 from kestrel import Transfer
 from old_payments_kit import CONTROL, Scheme
 from operator_kit import verdict
@@ -26,7 +27,7 @@ for pack in list(desk.home.glob("archive/blocks/*/*/*")):
         pack.unlink()
 desk.serve_archive()
 desk.await_old(above)
-code, said = desk.attempt("payment --reference RENT --prefer-observers --deadline-ms 15000", 1)
+code, said = desk.attempt(f"payment --reference RENT --prefer-observers {PATIENT}", 1)
 with desk.client(1, prefer_observers=True) as payer:
     found = not code and payer.find_payments(reference="RENT")
 assert code or (len(found.entries), found.truncated_before > lost.height) == (len(paid), True), found

@@ -125,7 +125,12 @@ async fn a_token_past_retention_is_told_once_and_the_read_goes_on() -> Result<()
     _ = busy.submit(1, Seq(2), one_cent()).await?;
     let floor = busy.submit(1, Seq(3), one_cent()).await?.place.height;
     cluster.raise_floor(floor).await?;
-    // A replica remembers recent tokens until it restarts.
+    // A replica remembers recent tokens until it restarts from a later snapshot.
+    let disk = kestrel_store::RealDisk::new(cluster.data_dir(only))?;
+    let is_saved = || async {
+        kestrel_store::snapshot::heights(&disk).ok()?.into_iter().find(|it| *it >= floor)
+    };
+    eventually(is_saved).await.expect("the floor brings a snapshot");
     cluster.kill(only);
     cluster.start_all()?;
     let is_expired = || async {
