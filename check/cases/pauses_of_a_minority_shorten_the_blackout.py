@@ -1,7 +1,7 @@
 # Verdict: holds (new)
-"""Two machines of five are suspended for 20 hours with their raw clocks, while the others serve. No wall clock is wrong.
+"""Two machines of five are suspended for 20 hours with their raw clocks, while the others serve.
 
-Later all five are down for five hours.
+No wall clock is wrong. Later all five are down for five hours.
 Promised (docs/runbooks.md): the date needs confirming once the ledger "has stood still for over a day", towards which
 only "steps of the clocks, and pauses of most machines" count. What happens: the two take their pause for a step, the
 others take their limit, and after the blackout nothing is paid. With --control no machine is suspended.

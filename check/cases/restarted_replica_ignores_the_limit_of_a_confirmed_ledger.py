@@ -2,9 +2,10 @@
 """The date was confirmed once. Then one replica of five is down while the clocks step 23 hours ahead twice.
 
 It comes back, and is restarted if that was not enough.
-Promised (docs/guarantees.md): the date jumps ahead "by over a day only once the operator has confirmed it. Smaller steps
-add up across restarts". What happens: until it executes a block it knows of no confirmation, and so ignores its peers'
-limits. It follows the clocks, and payments are dated 46 hours ahead. With --control the date was never confirmed.
+Promised (docs/guarantees.md): the date jumps ahead "by over a day only once the operator has confirmed it. Smaller
+steps add up across restarts". What happens: until it executes a block it knows of no confirmation, and so ignores its
+peers' limits. It follows the clocks, and payments are dated 46 hours ahead. With --control the date was never
+confirmed.
 """
 
 import time

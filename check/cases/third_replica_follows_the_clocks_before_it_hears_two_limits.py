@@ -1,10 +1,10 @@
 # Verdict: holds (new)
 """One replica of three is down while the clocks step 23 hours ahead twice. It comes back, and is restarted.
 
-Promised (docs/guarantees.md): the date jumps ahead "by over a day only once the operator has confirmed it. Smaller steps
-add up across restarts". What happens: it has not saved the limit that it took from its peers. One peer's clock makes a
-majority with its own, but a limit takes two, so it follows the clocks when it hears the first. Payments are then dated
-46 hours ahead. With --control it is not restarted.
+Promised (docs/guarantees.md): the date jumps ahead "by over a day only once the operator has confirmed it. Smaller
+steps add up across restarts". What happens: it has not saved the limit that it took from its peers. One peer's clock
+makes a majority with its own, but a limit takes two, so it follows the clocks when it hears the first. Payments are
+then dated 46 hours ahead. With --control it is not restarted.
 """
 
 import time
