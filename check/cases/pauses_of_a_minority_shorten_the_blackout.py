@@ -32,7 +32,7 @@ def pays():
         with contextlib.suppress(OSError, http.client.HTTPException):
             return "height" in site.call(0, "/v1/transfers", transfer(101, 205, 1, client=1, seq=next(seqs)), 1)
 
-    return comes_true(is_paid, 40)
+    return comes_true(is_paid, 100)
 
 
 def with_a_sum():

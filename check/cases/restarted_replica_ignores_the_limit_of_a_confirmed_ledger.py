@@ -10,6 +10,7 @@ confirmed.
 
 import time
 
+from desk import PATIENT
 from known_kit import IS_CONTROL, WALL, Site, transfer, verdict
 from operator_kit import comes_true
 
@@ -33,7 +34,9 @@ def follows(steps, seconds):
 
 
 if not IS_CONTROL:
-    assert site.cli("date", "confirm", time.strftime("%Y-%m-%d", time.gmtime()), member=0)[0] == 0
+    # Over a day before the first step, whatever the time of day.
+    confirmed = time.strftime("%FT%TZ", time.gmtime(time.time() - 7200))
+    assert site.cli("date", "confirm", confirmed, *PATIENT.split(), member=0)[0] == 0
 assert follows(0, 60)
 site.stop(4)
 step(1)
