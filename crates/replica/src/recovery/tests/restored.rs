@@ -943,12 +943,15 @@ fn machines_that_were_paused_do_not_take_that_for_a_step_of_the_clocks() {
     for is_pause in [true, false] {
         let mut cluster = Cluster::serving();
         if is_pause {
-            cluster.pass(&ALL[..4], 7200 * SECOND);
+            cluster.pass(&ALL[1..], 7200 * SECOND);
+            cluster.wall_leads[0] = 7200 * SECOND;
         } else {
             cluster.wall_leads = [7200 * SECOND; 7];
         }
-        cluster.run(ALL, 3 * SECOND);
-        assert!(cluster.machines.iter().all(|it| it.saved_gain.is_none() == is_pause));
+        // In a bare majority it stays accused, and does not restart before it would save anything.
+        cluster.run(&ALL[..4], 3 * SECOND);
+        assert_eq!(cluster.status(0).is_in_doubt, is_pause);
+        assert!(cluster.machines[..4].iter().all(|it| it.saved_gain.is_none() == is_pause));
     }
 }
 
