@@ -35,3 +35,22 @@ The machine had 32 cores of an AMD EPYC without AVX-512 IFMA, and the builds wer
 
 So the crowd is no longer worse, and the backoff and the depth, which we had suspected, both help it. The flood is still worse. **Where seven replicas share their cores, the applying threads' priority seems to cost both,** though the ranges overlap.
 The lossy follower took 334 ms in one run before the work on parity, on another machine, so that may be a regression too.
+
+## After the repairs
+
+`59f1f8d7` then alternated with `8eb0c97b`, on the same kind of machine. That build raises no thread's priority where replicas share a machine, has checksums in all rows, and puts parity on all paths for 250 ms after a first loss. No answer was wrong or missing.
+
+| Case | 59f1f8d7 | 8eb0c97b |
+|---|---|---|
+| The daily peak: p99 | 154 (6%), 131, 135 | 132, 131, 130 |
+| Its whole payments: p99 | 297 (6%), 271, 273 | 273, 271, 270 |
+| Its cores | 2.56, 2.42, 2.45 | 2.56, 2.48, 2.44 |
+| The crowd: p99 | 573, 379, 493 | 309, 352, 376 |
+| A step to a million: p99 | 145, 147, 144 | 144, 145, 145 |
+| A flood: the others' p99 | 186, 200, 191 | **236, 213, 287** |
+| The leader is killed: longest | 409, 381, 412 | 366, 360, 403 |
+| A follower loses 5% of packets of 1,500 bytes: longest | | 244, 289, **857** |
+
+The crowd is now better than with 0.4.0 in each run. **The flood is still worse,** so the priority was not its only cause, and the lossy follower is not cured. Neither is traced. The changes were not timed singly.
+
+The lossy follower's flags were `--packets --signed --offers --reference-bytes 32 --details-bytes 2000 --rate 20000 --members 210 --accounts 100000 --measure-from 2 --seconds 10 --fault 4:lossy:1:5`.
